@@ -18,6 +18,7 @@ own record of pauses.
 
 **Cost,** in CPU time on an Ice Lake core, with six committees of 26: 52 µs to build a report and 13 µs to record it. A gateway's
 main process used 41 ms per batch in a small run, and the network 275 ms. Encoding a full page takes 1.8 ms, at most twice a second per frontend.
+With all 2,048 traces in their windows, the live view adds 2.5 ms to a status call and 10 ms to an overview, which is cached likewise.
 
 **Wrong guess.** The first test expected the skipped tasks to equal the gaps in the settled bitmap, and got 17 against 21. A member
 that has timed out as a worker is skipped without a task. The trace counts tasks, because those are what costs CPU time.

@@ -28,4 +28,4 @@ def build_trace(**fields):
         "worker_count": 12,
         "excluded_count": 0,
     }
-    return BatchTrace(stages_ms=stages_ms, **defaults | fields)
+    return BatchTrace(stages_ms=stages_ms, total_ms=sum(stages_ms.values()), **defaults | fields)

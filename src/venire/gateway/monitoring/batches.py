@@ -70,6 +70,7 @@ def _build_trace(report: BatchReport, *, sequence: int) -> BatchTrace:
         request_count=report.request_count,
         commit_count=report.commit_count,
         stages_ms={stage: round(value, 1) for stage, value in report.stage_durations_ms.items()},
+        total_ms=round(sum(report.stage_durations_ms.values()), 1),
         max_queue_ms=round(report.max_queue_ms, 1),
         half_votes_ms=round(times_ms[(len(times_ms) - 1) // 2], 1),
         most_votes_ms=round(times_ms[(9 * len(times_ms) - 1) // 10], 1),

@@ -5,6 +5,7 @@ from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence
 from itertools import accumulate
+from operator import add
 from statistics import fmean
 from typing import Final
 
@@ -52,21 +53,19 @@ def compute_latency(traces: Sequence[BatchTrace], stage: str = "total") -> Laten
     """Each request counts once. For the p99, it has queued as long as the oldest of its batch."""
     counts = [trace.request_count for trace in traces]
     times_ms = [trace.total_ms if stage == "total" else trace.stages_ms[stage] for trace in traces]
-    max_times_ms = times_ms
+    p50_ms, p99_ms = _compute_quantiles(times_ms, counts)
     if stage in ("queue", "total"):
-        extras_ms = (trace.max_queue_ms - trace.stages_ms["queue"] for trace in traces)
-        max_times_ms = list(map(sum, zip(times_ms, extras_ms, strict=True)))
-    return Latency(
-        mean_ms=round(fmean(times_ms, counts), 1),
-        p50_ms=_compute_quantile(times_ms, counts, 0.5),
-        p99_ms=_compute_quantile(max_times_ms, counts, 0.99),
-    )
+        extras_ms = [trace.max_queue_ms - trace.stages_ms["queue"] for trace in traces]
+        p99_ms = _compute_quantiles(list(map(add, times_ms, extras_ms)), counts)[1]
+    return Latency(mean_ms=round(fmean(times_ms, counts), 1), p50_ms=p50_ms, p99_ms=p99_ms)
 
 
-def _compute_quantile(values: Sequence[float], counts: Sequence[int], share: float) -> float:
+def _compute_quantiles(values: Sequence[float], counts: Sequence[int]) -> list[float]:
+    """Return the p50 and the p99."""
     order = sorted(range(len(values)), key=values.__getitem__)
     totals = list(accumulate(map(counts.__getitem__, order)))
-    return round(values[order[bisect_left(totals, share * totals[-1])]], 1)
+    ranks = (bisect_left(totals, share * totals[-1]) for share in (0.5, 0.99))
+    return [round(values[order[rank]], 1) for rank in ranks]
 
 
 def group_traces(traces: Iterable[BatchTrace]) -> dict[tuple[bytes, bool], list[BatchTrace]]:
@@ -77,15 +76,16 @@ def group_traces(traces: Iterable[BatchTrace]) -> dict[tuple[bytes, bool], list[
     return groups
 
 
-def is_slow(latency_ms: float, normal_p99_ms: float) -> bool:
-    return latency_ms > max(_SLOW_FACTOR * normal_p99_ms, _LATENCY_TARGET_MS)
+def compute_slow_threshold_ms(normal_p99_ms: float) -> float:
+    return max(_SLOW_FACTOR * normal_p99_ms, _LATENCY_TARGET_MS)
 
 
 def explain_slow_batches(
     traces: Sequence[BatchTrace], *, normal_p99_ms: float, log: TimedLog
 ) -> str | None:
     """Name the longest stage and what it waits for, if over 1% of the requests are slow."""
-    slow = [trace for trace in traces if is_slow(trace.total_ms, normal_p99_ms)]
+    threshold_ms = compute_slow_threshold_ms(normal_p99_ms)
+    slow = [trace for trace in traces if trace.total_ms > threshold_ms]
     slow_count, count = (sum(trace.request_count for trace in group) for group in (slow, traces))
     if len(slow) < _MIN_SLOW_BATCH_COUNT or 100 * slow_count <= count:
         return None

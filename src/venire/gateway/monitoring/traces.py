@@ -19,6 +19,7 @@ class BatchTrace(Struct, frozen=True, kw_only=True, gc=False):
     request_count: int
     commit_count: int
     stages_ms: dict[str, float]  # The queue's is the mean over the requests.
+    total_ms: float
     max_queue_ms: float
     # From the draw until half and 90% of the quorums' votes had arrived. The last ends "check".
     half_votes_ms: float
@@ -33,10 +34,6 @@ class BatchTrace(Struct, frozen=True, kw_only=True, gc=False):
     abandoned_count: int
     worker_count: int
     excluded_count: int  # Roster members outside the eligible set.
-
-    @property
-    def total_ms(self) -> float:
-        return sum(self.stages_ms.values())
 
 
 class TracePage(Struct, frozen=True, kw_only=True):

@@ -16,7 +16,11 @@ from msgspec.structs import replace
 from venire.feed.interface import Store
 from venire.gateway.monitoring.batches import BatchStatistics
 from venire.gateway.monitoring.history_file import HistoryFile
-from venire.gateway.monitoring.latency import compute_latency, group_traces, is_slow
+from venire.gateway.monitoring.latency import (
+    compute_latency,
+    compute_slow_threshold_ms,
+    group_traces,
+)
 from venire.gateway.monitoring.overview import (
     HISTORY_SAMPLE_COUNT,
     SAMPLE_INTERVAL_S,
@@ -80,7 +84,8 @@ class TrafficHistory:
         p99s_ms, traces = {}, self._statistics.list_traces(sample.duration_ms / 1000)
         for (model_id, is_background), group in group_traces(traces).items():
             p99_ms, normal_ms = compute_latency(group).p99_ms, self.compute_normal_p99_ms(model_id)
-            if p99_ms and not is_background and not (normal_ms and is_slow(p99_ms, normal_ms)):
+            threshold_ms = compute_slow_threshold_ms(normal_ms or math.inf)
+            if p99_ms and p99_ms <= threshold_ms and not is_background:
                 p99s_ms[format_key(model_id)] = p99_ms
         self._add_sample(replace(sample, normal_p99s_ms=p99s_ms))
 
