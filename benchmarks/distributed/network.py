@@ -34,6 +34,7 @@ class DistributedProvisioner(Provisioner):
         segments_per_committee: int | None,
         model_paths: Sequence[Path],
         segment_ms: float,
+        rules_version: int,
     ) -> None:
         self._models = load_named_models(model_paths)
         self._segment_ms = segment_ms
@@ -56,6 +57,7 @@ class DistributedProvisioner(Provisioner):
             gateway_overrides=gateway_overrides,
             signer_overrides=signer_overrides,
             segments_per_committee=segments_per_committee,
+            rules_version=rules_version,
         )
         super().__init__(Layout(directory), settings)
 

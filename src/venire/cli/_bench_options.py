@@ -10,6 +10,7 @@ import click
 from venire.cli._cluster_options import (
     add_gateway_overrides_option,
     add_model_option,
+    add_rules_version_option,
     add_segment_time_option,
     add_span_option,
     add_strategy_option,
@@ -165,6 +166,7 @@ add_network_options = combine_options(
     add_strategy_option,
     add_model_option,
     add_span_option,
+    add_rules_version_option,
     add_segment_time_option,
     add_gateway_overrides_option,
     click.option(
