@@ -217,6 +217,7 @@ OUTLINES = {
         "5. Waiver": "§ 5",
         "6) Nothing is waived.": "",
     },
+    "missed subsection": {"3. FEES 3.1.": "§ 3", "They are due.": "§ 3", "3.2 Tax": "§ 3.2"},
     "missed Roman numeral": {"I. It binds Acme Ltd. II.": "§ I", "Liability is limited.": ""},
     "other scripts": {
         "Article \uff12 Governing Law": "Article \uff12",

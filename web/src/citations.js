@@ -46,6 +46,7 @@ function findMissedLabel(section, following) {
   const isContinued =
     following && (following.keyword === section.keyword || section.numbers.length > 1);
   const nextNumbers = isContinued ? following.numbers : [];
+  let missedNumbers = [];
   for (const [position, { text }] of section.rows.entries()) {
     for (const { 0: label, index } of text.matchAll(POSSIBLE_LABEL)) {
       const numbers = parseNumbers(label.replace(/[.:)]$/, ""));
@@ -57,12 +58,14 @@ function findMissedLabel(section, following) {
           compareNumbers(section.numbers, nextNumbers) < 0 &&
           compareNumbers(nextNumbers, numbers) <= 0
         )
-      )
-        return {
-          numbers,
-          rows: section.rows.slice(position + (index + label.length === text.length)),
-        };
+      ) {
+        if (compareNumbers(numbers.slice(0, -1), section.numbers) !== 0) {
+          const start = position + (index + label.length === text.length);
+          return { numbers, rows: section.rows.slice(start) };
+        }
+        missedNumbers = numbers;
+      }
     }
   }
-  return { numbers: [], rows: [] };
+  return { numbers: missedNumbers, rows: [] };
 }

@@ -1,7 +1,7 @@
 """Review of a file or a directory, in which one file's failure does not stop the others."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from importlib.metadata import version
@@ -62,6 +62,8 @@ async def review_contracts(
         )
         for path in paths
     ]
+    # Progress counts kilobytes, because the files are not reviewed in a random order.
+    sizes_kb = {path: _measure_size_kb(path) for path in paths}
     stored: dict[Path, StoredSummary] = {}
 
     def record_result(task: Review, outcome: StoredSummary | str) -> None:
@@ -70,7 +72,7 @@ async def review_contracts(
         else:
             stored[task.path], result.summaries[task.path] = outcome, outcome.summary
             result.report_paths[task.path] = task.output_paths.report
-        progress.advance(is_room)
+        progress.advance(sizes_kb[task.path] if is_room else 0)
 
     def record_finished_reviews() -> None:
         def load_task_summary(task: Review) -> StoredSummary | None:
@@ -82,13 +84,17 @@ async def review_contracts(
                     record_result(task, summary)
 
     if is_room:
-        progress.start_stage("Checking finished contracts", total=len(tasks))
+        progress.start_stage("Checking finished contracts, kB")
         await asyncio.to_thread(record_finished_reviews)
     # A finished review shows that the same names have passed this check.
     if not stored:
         await _check_names_occur(paths, options, progress)
-    progress.start_stage("Reviewing contracts", total=len(tasks), done=len(stored))
-    await run_tasks(_order_tasks(t for t in tasks if t.path not in stored), client, record_result)
+    pending = [task for task in tasks if task.path not in stored]
+    pending.sort(key=lambda task: sizes_kb[task.path])
+    total_kb = sum(sizes_kb[task.path] for task in pending)
+    progress.start_stage(f"Reviewing {len(pending)} of {len(tasks)} contracts, kB", total=total_kb)
+    # The smallest file is first, for an early result. Then the largest, for a short tail.
+    await run_tasks(pending[:1] + pending[:0:-1], client, record_result)
     if is_room and stored:
         progress.start_stage("Writing the room's table, index and manifest")
         outcomes = {
@@ -141,17 +147,11 @@ def _hash_settings(client: AsyncClient, options: ReviewOptions) -> bytes:
     )
 
 
-def _order_tasks(tasks: Iterable[Review]) -> list[Review]:
-    """The smallest file is first, for an early result. Then the largest, for a short tail."""
-
-    def get_size_bytes(task: Review) -> int:
-        try:
-            return task.path.stat().st_size
-        except OSError:
-            return 0  # The task reports the error.
-
-    ascending = sorted(tasks, key=get_size_bytes)
-    return ascending[:1] + ascending[:0:-1]
+def _measure_size_kb(path: Path) -> int:
+    try:
+        return path.stat().st_size // 1000 + 1
+    except OSError:
+        return 1  # Its task reports the error.
 
 
 async def _check_names_occur(

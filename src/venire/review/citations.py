@@ -65,6 +65,7 @@ def _find_missed_label(
     # "Article 2" does not continue "Section 1".
     is_continued = following and (following.keyword == section.keyword or len(section.numbers) > 1)
     next_numbers = following.numbers if following and is_continued else ()
+    missed_numbers: tuple[int, ...] = ()
     for position, index in enumerate(section.clause_indices):
         for match in _POSSIBLE_LABEL.finditer(clauses[index]):
             numbers = parse_numbers(match[0].rstrip(".:)"))
@@ -74,6 +75,10 @@ def _find_missed_label(
                 and not (following and following.numbers == numbers and len(numbers) > 1)
                 and not section.numbers < next_numbers <= numbers
             ):
+                # Section 3 is still the right citation after a missed 3.1.
+                if numbers[:-1] == section.numbers:
+                    missed_numbers = numbers
+                    continue
                 start = position + (match.end() == len(clauses[index]))
                 return numbers, section.clause_indices[start:]
-    return (), []
+    return missed_numbers, []
