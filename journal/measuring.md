@@ -50,6 +50,8 @@ happens after the run, so it cannot disturb it, and costs about 8 s. Stolen time
   so the count comes from real activations of 64 texts at evenly spaced quantiles of the length.
 - On loopback, transfer is negligible. Between machines with tunnels it was a quarter of the limit, and the tunnel's process uses that time. The distributed benchmark
   therefore counts the whole machine's busy time during one stream to its neighbor, after the network has stopped.
+- The dot products of the shipped model took 16.5 to 21.8 µs per segment in runs on one shared host, so the limit itself varies by a third
+  there. A kernel without `CONFIG_PARAVIRT_TIME_ACCOUNTING` would count stolen time as CPU time, and the limit would be too low by that share.
 - The 34 executions are fixed, so that a scheduler cannot move its own limit.
 
 ## When answers are slow
