@@ -12,6 +12,7 @@ from venire.model.interface import InvalidInputError
 from venire.model.kernels.backends import list_supported_backends
 from venire.model.known_answers import check_known_answers
 from venire.model.reference import ReferenceEngine
+from venire.model.transformer import arithmetic
 from venire.model.weights import InvalidModelError, build_encoder_model
 from venire.protocol.limits import SEGMENT_COUNT
 
@@ -36,6 +37,7 @@ def run_segments(engine, inputs):
         ("extreme", {"head_kind": "first_embedding"}),
         ("zero", {}),
         ("typical", {"has_position_bias": True}),
+        ("random", {"has_position_bias": True}),
         ("extreme", {"has_position_bias": True, "head_kind": "first_embedding"}),
         ("minimum", {"layer_count": 1, "channel_count": 1024, "hidden_channel_count": 4096}),
     ],
@@ -55,8 +57,10 @@ def test_every_backend_matches_reference_on_any_weights_and_activations(pattern,
         assert [engine.run_segment(index, activations) for index in indices] == expected_later
 
 
-def test_longest_sequence_matches_reference():
-    model = generate_encoder("typical", max_token_count=512, layer_count=1)
+@pytest.mark.parametrize("has_position_bias", [False, True], ids=["version 1", "version 2"])
+def test_longest_sequence_matches_reference(has_position_bias):
+    options = {"max_token_count": 512, "layer_count": 1, "has_position_bias": has_position_bias}
+    model = generate_encoder("typical", **options)
     texts = [b"a. b ab" * 102]
     outputs = run_segments(Engine(model), texts)
     assert len(outputs[0][0]) == model.manifest.compute_max_activation_size(len(texts[0]))
@@ -72,7 +76,17 @@ def test_arithmetic_of_version_2_never_changes():
     model = generate_encoder("typical", has_position_bias=True)
     outputs = run_segments(ReferenceEngine(model), TEXTS)
     assert model.manifest.arithmetic_version == 2
-    assert sha256(b"".join(map(b"".join, outputs))).hexdigest()[:16] == "f96a1488d2bb8cc2"
+    assert sha256(b"".join(map(b"".join, outputs))).hexdigest()[:16] == "e181cba097f9b820"
+
+
+def test_attention_of_version_2_keeps_the_probabilities_that_round_to_zero():
+    # One token has half of the probability, and each other one less than half a level.
+    scores = np.array([[0] + [round(-128 * np.log(511))] * 511])
+    values = np.array([[8000]] + [[0]] * 511)
+    levels, scales = arithmetic.apply_softmax(scores, 2)
+    value_levels, value_scales, centers = arithmetic.quantize_columns(values, centers_on_mean=True)
+    context = arithmetic.multiply_levels(levels, scales, value_levels, value_scales) / 8 + centers
+    assert np.count_nonzero(levels) == 1 and context.item() == pytest.approx(4000, rel=0.01)
 
 
 def test_model_id_of_version_1_never_changes():

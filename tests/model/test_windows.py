@@ -223,12 +223,12 @@ def test_arithmetic_of_windows_never_changes():
         outputs = run_segments(ReferenceEngine(generate_model(kind)), sources)
         checksums[kind] = sha256(b"".join(map(b"".join, outputs))).hexdigest()[:8]
     assert checksums == {
-        "embedding": "cf604898",
-        "softmax": "077a62d9",
-        "sigmoid": "b07d34de",
-        "ranking": "1d296fd3",
-        "answer": "45d942b6",
-        "entities": "afce64b5",
+        "embedding": "bf3bc28e",
+        "softmax": "e668ed31",
+        "sigmoid": "5a95ba19",
+        "ranking": "6497cd38",
+        "answer": "7b488674",
+        "entities": "aa2e4d99",
     }
 
 

@@ -56,11 +56,13 @@ BLOCK_TABLE: Final = types.Array(types.int64, 2, "C")
 
 
 @cache
-def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
+def compile_encoder_kernel(backend: type[Backend], version: int) -> Callable[..., None]:
     add_position_bias = define_subroutine(quantization.add_position_bias, backend)
     add_residuals = define_subroutine(states.add_residuals, backend)
     apply_gelu = define_subroutine(quantization.apply_gelu, backend)
-    apply_softmax = define_subroutine(quantization.apply_softmax, backend)
+    apply_softmax = define_subroutine(
+        quantization.apply_softmax if version == 1 else quantization.apply_exact_softmax, backend
+    )
     decode_state = define_subroutine(states.decode_state, backend)
     encode_state = define_subroutine(quantization.encode_state, backend)
     multiply_to_int16 = define_subroutine(matrices.multiply_to_int16, backend)
@@ -68,7 +70,11 @@ def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
     normalize_tokens = define_subroutine(states.normalize_tokens, backend)
     pack_keys = define_subroutine(matrices.pack_keys, backend)
     pack_values = define_subroutine(matrices.pack_values, backend)
-    quantize_columns = define_subroutine(quantization.quantize_columns, backend)
+    quantize_keys = define_subroutine(quantization.quantize_columns, backend)
+    quantize_values = define_subroutine(
+        quantization.quantize_columns if version == 1 else quantization.quantize_around_means,
+        backend,
+    )
     quantize_rows = define_subroutine(quantization.quantize_rows, backend)
     quantize_scaled_rows = define_subroutine(quantization.quantize_scaled_rows, backend)
     operand_size_bytes = WORD_SIZE_BYTES // backend.group_size
@@ -101,8 +107,10 @@ def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
             centers = scales + 2 * part_size
             key_count = token_count + -token_count % WIDTH_MULTIPLE
             weights, weight_parameters = buffers.score_operands, buffers.score_parameters
-            quantize_columns(
-                expanded + part_size, stride, token_count, 2 * inner_width, scales, centers
+            shape = stride, token_count, inner_width
+            quantize_keys(expanded + part_size, *shape, scales, centers)
+            quantize_values(
+                expanded + 2 * part_size, *shape, scales + part_size, centers + part_size
             )
             quantize_scaled_rows(scales, expanded, stride, count, inner_width, operands, parameters)
             for head_index in range(inner_width // head_width):

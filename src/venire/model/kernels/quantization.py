@@ -17,6 +17,7 @@ from venire.model.kernels.vectors import (
     INT64,
     SHORT_LANE_COUNT,
     SHORT_VECTOR,
+    VECTOR,
     WORD_SIZE_BYTES,
 )
 from venire.model.transformer import architecture as constants
@@ -88,86 +89,19 @@ def add_position_bias(
 
 
 def apply_softmax(backend: Backend, token_count: ir.Value, *arguments: ir.Value) -> None:
-    """The scores beyond `token_count` must not exceed the largest other score of their row."""
-    builder, rows = backend.builder, Rows(*arguments)
-    shift = constants.EXPONENTIAL_ARGUMENT_SHIFT
-    vector_count = backend.count_groups(rows.width, SHORT_LANE_COUNT)
-    offset = 128 - backend.zero_point
-    with backend.emit_loop(rows.row_count) as row_index:
-        row = backend.select_row(rows.values, row_index, rows.stride, 2)
-        maxima = backend.allocate_variable(SHORT_VECTOR(-MAX_VALUE))
-        with backend.emit_loop(vector_count) as index:
-            backend.update_variable(maxima, "smax", backend.load_vector(row, index, SHORT_VECTOR))
-        maximum = backend.call_generic("vector.reduce.smax", builder.load(maxima))
-        backend.store_value(maximum, _locate_parameters(backend, rows, row_index))
-    with backend.emit_loop(rows.row_count) as row_index:
-        row = backend.select_row(rows.values, row_index, rows.stride, 2)
-        parameters = _locate_parameters(backend, rows, row_index)
-        largest = backend.broadcast_value(backend.load_value(parameters, INT16))
-        sums = backend.allocate_variable(SHORT_VECTOR(None))
-        with backend.emit_loop(vector_count) as index:
-            scores = backend.load_vector(row, index, SHORT_VECTOR)
-            distances = backend.call_generic(
-                "umin", builder.sub(largest, scores), MAX_FRACTION >> shift
-            )
-            exponentials = _evaluate_power(
-                backend,
-                builder.shl(distances, SHORT_VECTOR(shift)),
-                constants.EXPONENTIAL_COEFFICIENTS,
-                constants.EXPONENTIAL_SQUARING_COUNT,
-            )
-            levels = backend.multiply_fractions(
-                exponentials, SHORT_VECTOR(constants.MAX_ATTENTION_WEIGHT)
-            )
-            levels = backend.mask_lanes(levels, index, token_count)
-            backend.update_variable(sums, "add", levels)
-            _store_operands(
-                backend, rows, row_index, index, builder.sub(levels, SHORT_VECTOR(offset))
-            )
-        total = backend.sum_lanes(backend.resize_lanes(builder.load(sums), INT32))
-        scale = backend.divide_rounded(constants.SOFTMAX_NUMERATOR, total)
-        _store_pair(backend, parameters, scale, INT32(offset))
+    _emit_softmax(backend, token_count, Rows(*arguments), version=1)
 
 
-def quantize_columns(
-    backend: Backend,
-    values: ir.Value,
-    stride: ir.Value,
-    row_count: ir.Value,
-    width: ir.Value,
-    scales: ir.Value,
-    centers: ir.Value,
-) -> None:
-    """Replace `values` with their levels, and write each column's int16 scale and center."""
-    builder = backend.builder
-    with backend.emit_loop(backend.count_groups(width, SHORT_LANE_COUNT)) as index:
-        column = backend.offset_pointer(values, index)
-        minima = backend.allocate_variable(SHORT_VECTOR(MAX_VALUE))
-        maxima = backend.allocate_variable(SHORT_VECTOR(-MAX_VALUE))
-        with backend.emit_loop(row_count) as row_index:
-            vector = backend.load_value(
-                backend.select_row(column, row_index, stride, 2), SHORT_VECTOR
-            )
-            backend.update_variable(minima, "smin", vector)
-            backend.update_variable(maxima, "smax", vector)
-        ranges = builder.sub(builder.load(maxima), builder.load(minima))
-        center = builder.add(builder.load(minima), builder.lshr(ranges, SHORT_VECTOR(1)))
-        backend.store_vector(center, centers, index)
-        column_scales = backend.offset_pointer(scales, index)
-        backend.store_value(builder.sub(builder.load(maxima), center), column_scales)
-        reciprocals = backend.allocate_vectors(1)
-        with backend.emit_loop(SHORT_LANE_COUNT) as lane:
-            half_range = backend.load_value(backend.offset_pointer(column_scales, lane, 2), INT16)
-            results = _compute_scale(backend, builder.zext(half_range, INT32))
-            for result, buffer in zip(results, (reciprocals, column_scales), strict=True):
-                backend.store_value(
-                    builder.trunc(result, INT16), backend.offset_pointer(buffer, lane, 2)
-                )
-        factors = backend.load_value(reciprocals, SHORT_VECTOR)
-        with backend.emit_loop(row_count) as row_index:
-            address = backend.select_row(column, row_index, stride, 2)
-            vector = builder.sub(backend.load_value(address, SHORT_VECTOR), center)
-            backend.store_value(backend.multiply_fractions(vector, factors), address)
+def apply_exact_softmax(backend: Backend, token_count: ir.Value, *arguments: ir.Value) -> None:
+    _emit_softmax(backend, token_count, Rows(*arguments), version=2)
+
+
+def quantize_columns(backend: Backend, *arguments: ir.Value) -> None:
+    _emit_column_quantization(backend, *arguments, centers_on_mean=False)
+
+
+def quantize_around_means(backend: Backend, *arguments: ir.Value) -> None:
+    _emit_column_quantization(backend, *arguments, centers_on_mean=True)
 
 
 def encode_state(
@@ -190,6 +124,101 @@ def encode_state(
             backend.store_int8_vector(builder.sub(levels, offsets), codes, index)
         trailer = builder.trunc(scale, INT16), builder.trunc(builder.neg(lowest_level), INT8)
         _store_pair(backend, backend.offset_pointer(codes, width, 1), *trailer)
+
+
+def _emit_softmax(backend: Backend, token_count: ir.Value, rows: Rows, *, version: int) -> None:
+    """The scores beyond `token_count` must not exceed the largest other score of their row."""
+    builder, exponential = backend.builder, constants.EXPONENTIALS[version]
+    shift = exponential.argument_shift
+    vector_count = backend.count_groups(rows.width, SHORT_LANE_COUNT)
+    offset = 128 - backend.zero_point
+    with backend.emit_loop(rows.row_count) as row_index:
+        row = backend.select_row(rows.values, row_index, rows.stride, 2)
+        maxima = backend.allocate_variable(SHORT_VECTOR(-MAX_VALUE))
+        with backend.emit_loop(vector_count) as index:
+            backend.update_variable(maxima, "smax", backend.load_vector(row, index, SHORT_VECTOR))
+        maximum = backend.call_generic("vector.reduce.smax", builder.load(maxima))
+        backend.store_value(maximum, _locate_parameters(backend, rows, row_index))
+    with backend.emit_loop(rows.row_count) as row_index:
+        row = backend.select_row(rows.values, row_index, rows.stride, 2)
+        parameters = _locate_parameters(backend, rows, row_index)
+        largest = backend.broadcast_value(backend.load_value(parameters, INT16))
+        sums = backend.allocate_variable((SHORT_VECTOR if version == 1 else VECTOR)(None))
+        with backend.emit_loop(vector_count) as index:
+            scores = backend.load_vector(row, index, SHORT_VECTOR)
+            distances = backend.call_generic(
+                "umin", builder.sub(largest, scores), MAX_FRACTION >> shift
+            )
+            powers = _evaluate_power(
+                backend, builder.shl(distances, SHORT_VECTOR(shift)), *exponential
+            )
+            powers = backend.mask_lanes(powers, index, token_count)
+            levels = backend.multiply_fractions(
+                powers, SHORT_VECTOR(constants.MAX_ATTENTION_WEIGHT)
+            )
+            backend.update_variable(
+                sums, "add", levels if version == 1 else _add_pairs(backend, powers)
+            )
+            _store_operands(
+                backend, rows, row_index, index, builder.sub(levels, SHORT_VECTOR(offset))
+            )
+        total = backend.sum_lanes(backend.resize_lanes(builder.load(sums), INT32))
+        numerator = (
+            constants.SOFTMAX_NUMERATOR if version == 1 else constants.EXACT_SOFTMAX_NUMERATOR
+        )
+        scale = backend.divide_rounded(numerator, total)
+        _store_pair(backend, parameters, scale, INT32(offset))
+
+
+def _emit_column_quantization(
+    backend: Backend,
+    values: ir.Value,
+    stride: ir.Value,
+    row_count: ir.Value,
+    width: ir.Value,
+    scales: ir.Value,
+    centers: ir.Value,
+    *,
+    centers_on_mean: bool,
+) -> None:
+    """Replace `values` with their levels, and write each column's int16 scale and center."""
+    builder = backend.builder
+    with backend.emit_loop(backend.count_groups(width, SHORT_LANE_COUNT)) as index:
+        column = backend.offset_pointer(values, index)
+        minima = backend.allocate_variable(SHORT_VECTOR(MAX_VALUE))
+        maxima = backend.allocate_variable(SHORT_VECTOR(-MAX_VALUE))
+        sums = backend.allocate_variable(ir.VectorType(INT32, SHORT_LANE_COUNT)(None))
+        with backend.emit_loop(row_count) as row_index:
+            vector = backend.load_value(
+                backend.select_row(column, row_index, stride, 2), SHORT_VECTOR
+            )
+            backend.update_variable(minima, "smin", vector)
+            backend.update_variable(maxima, "smax", vector)
+            if centers_on_mean:
+                backend.update_variable(sums, "add", backend.resize_lanes(vector, INT32))
+        lowest, highest = builder.load(minima), builder.load(maxima)
+        center = (
+            _approximate_means(backend, builder.load(sums), row_count, lowest, highest)
+            if centers_on_mean
+            else builder.add(lowest, builder.lshr(builder.sub(highest, lowest), SHORT_VECTOR(1)))
+        )
+        backend.store_vector(center, centers, index)
+        column_scales = backend.offset_pointer(scales, index)
+        distances = builder.sub(highest, center), builder.sub(center, lowest)
+        backend.store_value(backend.call_generic("smax", *distances), column_scales)
+        reciprocals = backend.allocate_vectors(1)
+        with backend.emit_loop(SHORT_LANE_COUNT) as lane:
+            half_range = backend.load_value(backend.offset_pointer(column_scales, lane, 2), INT16)
+            results = _compute_scale(backend, builder.zext(half_range, INT32))
+            for result, buffer in zip(results, (reciprocals, column_scales), strict=True):
+                backend.store_value(
+                    builder.trunc(result, INT16), backend.offset_pointer(buffer, lane, 2)
+                )
+        factors = backend.load_value(reciprocals, SHORT_VECTOR)
+        with backend.emit_loop(row_count) as row_index:
+            address = backend.select_row(column, row_index, stride, 2)
+            vector = builder.sub(backend.load_value(address, SHORT_VECTOR), center)
+            backend.store_value(backend.multiply_fractions(vector, factors), address)
 
 
 def _emit_quantization(
@@ -253,6 +282,25 @@ def _compute_scale(backend: Backend, half_range: ir.Value) -> tuple[ir.Value, ir
     )
     reciprocal = backend.builder.udiv(INT32(constants.RECIPROCAL_NUMERATOR), divisor)
     return reciprocal, backend.divide_rounded(constants.SCALE_NUMERATOR, reciprocal)
+
+
+def _add_pairs(backend: Backend, vector: ir.Value) -> ir.Value:
+    """Return the int32 sums of adjacent int16 lanes, which must not be negative."""
+    words, builder = backend.cast_lanes(vector, INT32), backend.builder
+    return builder.add(builder.and_(words, VECTOR(0xFFFF)), builder.lshr(words, VECTOR(16)))
+
+
+def _approximate_means(
+    backend: Backend, sums: ir.Value, row_count: ir.Value, minima: ir.Value, maxima: ir.Value
+) -> ir.Value:
+    """Return int16 means, moved to within MAX_VALUE of both extrema."""
+    builder = backend.builder
+    reciprocal = builder.udiv(INT32(1 << constants.FRACTION_BITS), builder.trunc(row_count, INT32))
+    reciprocals = backend.concatenate_vectors([backend.broadcast_value(reciprocal)] * 2)
+    products = backend.shift_right(builder.mul(sums, reciprocals), constants.FRACTION_BITS)
+    lowest = backend.call_generic("ssub.sat", maxima, MAX_VALUE)
+    means = backend.call_generic("smax", backend.resize_lanes(products, INT16), lowest)
+    return backend.call_generic("smin", means, backend.call_generic("sadd.sat", minima, MAX_VALUE))
 
 
 def _evaluate_power(

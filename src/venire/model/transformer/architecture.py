@@ -5,7 +5,7 @@ Changing a constant changes the arithmetic and requires a new arithmetic version
 """
 
 from itertools import accumulate
-from typing import Annotated, Final, Literal, TypeAlias
+from typing import Annotated, Final, Literal, NamedTuple, TypeAlias
 
 from msgspec import Meta
 
@@ -13,7 +13,8 @@ from venire.protocol.encoding import Record
 from venire.protocol.limits import MAX_LABEL_COUNT, SEGMENT_COUNT
 from venire.protocol.manifest import CONTROL_TOKEN_COUNT
 
-# A model states version 2 only if its description sets a field that version 1 lacks.
+# A model states version 2 only if its description sets a field that version 1 lacks. Version 2 also
+# has a more accurate attention.
 ARITHMETIC_VERSIONS: Final = (1, 2)
 ARCHITECTURE: Final = "bert-encoder"
 
@@ -51,11 +52,27 @@ CONTEXT_BITS: Final = 3
 SOFTMAX_NUMERATOR: Final = 1 << PRODUCT_SHIFT - LEVEL_BITS + CONTEXT_BITS
 MAX_ATTENTION_WEIGHT: Final = 255
 SCORE_FRACTION_BITS: Final = 7
-# Coefficients have FRACTION_BITS, and start at the highest power. For 0 <= x < 8, exp(-x) is the
-# eighth power of the polynomial at x / 8, within 0.004.
-EXPONENTIAL_COEFFICIENTS: Final = (12_713, -32_253, 32_767)
-EXPONENTIAL_SQUARING_COUNT: Final = 3
-EXPONENTIAL_ARGUMENT_SHIFT: Final = FRACTION_BITS - 3 - SCORE_FRACTION_BITS
+# For the sum of exponentials that are not rounded to bytes. The largest row scale is then 65,825.
+EXACT_SOFTMAX_NUMERATOR: Final = (SOFTMAX_NUMERATOR << FRACTION_BITS) // MAX_ATTENTION_WEIGHT
+
+
+class Exponential(NamedTuple):
+    """For 0 <= x < 2**n, exp(-x) is about a polynomial at x / 2**n, squared n times."""
+
+    # They have FRACTION_BITS, and start at the highest power.
+    coefficients: tuple[int, ...]
+    squaring_count: int
+
+    @property
+    def argument_shift(self) -> int:
+        return FRACTION_BITS - self.squaring_count - SCORE_FRACTION_BITS
+
+
+# By arithmetic version. The first is within 0.004, and the second within 0.0008.
+EXPONENTIALS: Final = {
+    1: Exponential((12_713, -32_253, 32_767), 3),
+    2: Exponential((-3_653, 15_565, -32_658, 32_767), 4),
+}
 # For |x| < 4, gelu(x) is relu(x) less |x| times the fourth power of the polynomial at |x| / 4,
 # within 0.0005.
 GELU_COEFFICIENTS: Final = (26_229, -27_773, -22_428, 27_606)

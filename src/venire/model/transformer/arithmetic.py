@@ -55,10 +55,15 @@ def quantize_rows(values: Tensor) -> tuple[Tensor, Tensor]:
     return quantize_values(values, ranges[:, None] + 1 >> 1)
 
 
-def quantize_columns(values: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+def quantize_columns(values: Tensor, *, centers_on_mean: bool) -> tuple[Tensor, Tensor, Tensor]:
     """Return the levels, and each column's scale and center. Level 0 stands for the center."""
-    centers = values.max(axis=0) + values.min(axis=0) >> 1
-    return *quantize_values(values - centers, values.max(axis=0) - centers), centers
+    minima, maxima = values.min(axis=0), values.max(axis=0)
+    centers = maxima + minima >> 1
+    if centers_on_mean:
+        means = values.sum(axis=0) * ((1 << FRACTION_BITS) // len(values)) >> FRACTION_BITS
+        centers = means.clip(maxima - MAX_VALUE, minima + MAX_VALUE)
+    half_ranges = np.maximum(maxima - centers, centers - minima)
+    return *quantize_values(values - centers, half_ranges), centers
 
 
 def multiply_levels(levels: Tensor, scales: Tensor, matrix: Tensor, multipliers: Tensor) -> Tensor:
@@ -94,15 +99,23 @@ def apply_gelu(values: Tensor, shift: int) -> Tensor:
     return np.asarray(values.clip(min=0) - multiply_fractions(magnitudes, tails))
 
 
-def apply_softmax(scores: Tensor) -> tuple[Tensor, Tensor]:
-    """Return the probabilities as levels, and the scales [row, 1]."""
-    shift = constants.EXPONENTIAL_ARGUMENT_SHIFT
+def apply_softmax(scores: Tensor, version: int) -> tuple[Tensor, Tensor]:
+    """Return the probabilities as levels, and the scales [row, 1].
+
+    In a long sequence most levels are 0. Version 1 gives their probability to the other tokens.
+    Version 2 leaves it out, which gives it to the center of the values: their mean.
+    """
+    exponential = constants.EXPONENTIALS[version]
+    shift = exponential.argument_shift
     distances = (scores.max(axis=1, keepdims=True) - scores).clip(max=MAX_FRACTION >> shift)
-    exponentials = evaluate_power(
-        distances << shift, constants.EXPONENTIAL_COEFFICIENTS, constants.EXPONENTIAL_SQUARING_COUNT
+    powers = evaluate_power(distances << shift, *exponential)
+    levels = multiply_fractions(powers, constants.MAX_ATTENTION_WEIGHT)
+    numerator, addends = (
+        (constants.SOFTMAX_NUMERATOR, levels)
+        if version == 1
+        else (constants.EXACT_SOFTMAX_NUMERATOR, powers)
     )
-    levels = multiply_fractions(exponentials, constants.MAX_ATTENTION_WEIGHT)
-    return levels, divide_rounded(constants.SOFTMAX_NUMERATOR, levels.sum(axis=1, keepdims=True))
+    return levels, divide_rounded(numerator, addends.sum(axis=1, keepdims=True))
 
 
 def expand_position_bias(head_bias: Tensor, token_count: int) -> Tensor:
@@ -112,11 +125,13 @@ def expand_position_bias(head_bias: Tensor, token_count: int) -> Tensor:
     return np.asarray(head_bias[indices - indices[:, None] + max_token_count - 1])
 
 
-def apply_attention(expanded: Tensor, head_gains: Tensor, position_bias: Tensor | None) -> Tensor:
+def apply_attention(weights: EncoderWeights, block_index: int, expanded: Tensor) -> Tensor:
+    version, head_gains = weights.arithmetic_version, weights.tensors[f"{block_index}.head_gains"]
+    position_bias = weights.tensors.get(f"{block_index}.position_bias")
     queries, keys, values = np.split(expanded, 3, axis=1)
     # A center of the keys adds the same amount to every score of a query, which softmax ignores.
-    keys, key_scales, _ = quantize_columns(keys)
-    values, value_scales, value_centers = quantize_columns(values)
+    keys, key_scales, _ = quantize_columns(keys, centers_on_mean=False)
+    values, value_scales, value_centers = quantize_columns(values, centers_on_mean=version > 1)
     queries, query_scales = quantize_rows(multiply_fractions(queries, key_scales))
     contexts = np.tile(value_centers << constants.CONTEXT_BITS, (len(queries), 1))
     head_width = queries.shape[1] // len(head_gains)
@@ -125,7 +140,7 @@ def apply_attention(expanded: Tensor, head_gains: Tensor, position_bias: Tensor 
         scores = multiply_levels(queries[:, head], query_scales, keys[:, head].T, gain)
         if position_bias is not None:
             scores = saturate_values(scores) + expand_position_bias(position_bias[index], len(keys))
-        levels, scales = apply_softmax(saturate_values(scores))
+        levels, scales = apply_softmax(saturate_values(scores), version)
         contexts[:, head] += multiply_levels(levels, scales, values[:, head], value_scales[head])
     return saturate_values(contexts)
 
@@ -136,8 +151,7 @@ def run_block(weights: EncoderWeights, index: int, state: Tensor) -> Tensor:
     if index % 2:
         inner = apply_gelu(expanded, tensors[f"{index}.gelu_shift"].item())
     else:
-        bias = tensors[f"{index}.position_bias"] if weights.config.has_position_bias else None
-        inner = apply_attention(expanded, tensors[f"{index}.head_gains"], bias)
+        inner = apply_attention(weights, index, expanded)
     updates = saturate_values(
         apply_linear(weights, f"{index}.project", inner), constants.MAX_UPDATE
     )

@@ -30,7 +30,7 @@ class TunedEncoder(ReferenceEncoder):
         assert isinstance(weights, EncoderWeights)
         super().__init__(model.manifest, weights)
         config = weights.config
-        self._run_kernel = compile_encoder_kernel(backend)  # type: ignore[arg-type]
+        self._run_kernel = compile_encoder_kernel(backend, weights.arithmetic_version)  # type: ignore[arg-type]
         self._dimensions = Dimensions(
             config.channel_count, config.state_width, config.head_width, config.max_token_count
         )

@@ -38,7 +38,7 @@ class Description(Record, frozen=True):
 
     @property
     def arithmetic_version(self) -> int:
-        return 2 if is_extended(self.config) or is_extended(self.tokenizer) else 1
+        return 2 if is_extended(self.config) or self.tokenizer.has_extensions else 1
 
     def describe_tensors(self) -> dict[str, TensorFormat]:
         return describe_encoder_tensors(self.config, len(self.tokenizer.vocabulary))
@@ -48,6 +48,10 @@ class EncoderWeights(NamedTuple):
     config: EncoderConfig
     tokenizer: TokenizerTables
     tensors: Mapping[str, Tensor]
+
+    @property
+    def arithmetic_version(self) -> int:
+        return Description(self.config, self.tokenizer).arithmetic_version
 
     def get_linear(self, name: str) -> list[Tensor]:
         return [self.tensors[f"{name}.{part}"] for part in ("matrix", "multipliers", "bias")]

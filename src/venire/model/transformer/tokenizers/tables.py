@@ -108,6 +108,16 @@ class TokenizerTables(Record, frozen=True, kw_only=True, omit_defaults=True):
             if len(replacement.replace(" ", "")) > len(chr(code_point).encode(errors="ignore")):
                 raise ValueError(f"U+{code_point:04X} expands to more characters than it has bytes")
 
+    @property
+    def has_extensions(self) -> bool:
+        """Unlike `is_extended`, this does not visit the vocabulary."""
+        return bool(
+            self.normalized_literal_tokens
+            or self.stripping_literal_tokens
+            or self.byte_pairs
+            or self.unigram
+        )
+
     def _list_merged_tokens(self, tables: BytePairTables) -> list[str]:
         if max(map(max, tables.merges), default=0) >= len(self.vocabulary):
             raise ValueError(f"a merge has a token ID of {len(self.vocabulary)} or more")
