@@ -95,7 +95,7 @@ def test_erased_text_can_be_submitted_again_any_number_of_times(cluster):
 
 def test_id_depends_on_the_credential_and_the_model():
     request_ids = {
-        IdDeriver(credential, model_id, time_s=0).derive_id("text", period=0, generation=0)
+        IdDeriver(credential, model_id, time_s=0).derive_id(b"text", period=0, generation=0)
         for credential in ("Bearer a", "Bearer b")
         for model_id in (bytes(32), b"\x01" * 32)
     }

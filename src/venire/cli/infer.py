@@ -19,6 +19,7 @@ from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, MAX_TEX
 
 if TYPE_CHECKING:
     from venire.client import Client
+    from venire.client.file_job.records import InputOptions
     from venire.protocol.output import Output
 
 _FILE_NAME_PATTERN: Final = re.compile(
@@ -44,8 +45,11 @@ _FILE_NAME_PATTERN: Final = re.compile(
 @click.option(
     "--model", metavar="NAME|ID", help="Use and pin this model, not the tenant's default."
 )
-@click.option("--query", help="The question or search query that is paired with TEXT.")
-@click.option("--truncate", is_flag=True, help="Read only the first window of TEXT.")
+@click.option("--query", help="The question or search query that is paired with each text.")
+@click.option(
+    "--query-field", metavar="NAME", help="The field of each record that holds its query."
+)
+@click.option("--truncate", is_flag=True, help="Read only the first window of each text.")
 @click.option("--request-id", help="Idempotency key. Random by default.")
 @click.option(
     "--deadline-ms",
@@ -62,6 +66,7 @@ def command(
     genesis_path: Path,
     model: str | None,
     query: str | None,
+    query_field: str | None,
     truncate: bool,
     request_id: str | None,
     deadline_ms: int | None,
@@ -78,8 +83,8 @@ def command(
         raise click.UsageError("Pass --file and --output together.")
     if input_path and request_id is not None:
         raise click.UsageError('With --file, put each ID in the record\'s "request_id".')
-    if input_path and (query is not None or truncate):
-        raise click.UsageError("--query and --truncate apply only to TEXT.")
+    if query_field is not None and (input_path is None or query is not None):
+        raise click.UsageError("--query-field needs --file, and excludes --query.")
     if text and (_FILE_NAME_PATTERN.fullmatch(text) or os.path.isfile(text)):  # noqa: PTH113
         raise click.UsageError(
             f"{text!r} is a file name. Use --file for records, `venire review` for a contract, "
@@ -88,9 +93,11 @@ def command(
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     with Client(gateway_urls, api_key, genesis_path, ca_path=ca_path) as client:
         if input_path and output_path:
-            _infer_file(
-                client, input_path, output_path, deadline_ms or DEFAULT_BULK_DEADLINE_MS, model
-            )
+            from venire.client.file_job.records import InputOptions
+
+            options = InputOptions(query, query_field, truncate)
+            deadline_ms = deadline_ms or DEFAULT_BULK_DEADLINE_MS
+            _infer_file(client, input_path, output_path, options, deadline_ms, model)
         elif text is not None:
             text = _read_standard_input() if text == "-" else text
             _infer_text(client, ModelInput(text, query, truncate), request_id, deadline_ms, model)
@@ -136,14 +143,25 @@ def _describe_output(output: "Output") -> str:
 
 
 def _infer_file(
-    client: "Client", input_path: Path, output_path: Path, deadline_ms: int, model: str | None
+    client: "Client",
+    input_path: Path,
+    output_path: Path,
+    input_options: "InputOptions",
+    deadline_ms: int,
+    model: str | None,
 ) -> None:
     from venire.cli._progress import Progress
     from venire.client.file_job.job import run_file_job
 
     with Progress() as progress:
         record_count, counts, first_error = run_file_job(
-            client, input_path, output_path, deadline_ms=deadline_ms, model=model, progress=progress
+            client,
+            input_path,
+            output_path,
+            input_options=input_options,
+            deadline_ms=deadline_ms,
+            model=model,
+            progress=progress,
         )
     certified_count = counts["certified"] + counts["too_long"]
     click.echo(f"{certified_count:,} of {record_count:,} certified: {output_path}", err=True)
@@ -155,7 +173,9 @@ def _infer_file(
             f"{counts['refused']:,} refused; repeat the command to retry them"
         )
     if counts["too_long"]:
-        raise click.ClickException(f"{counts['too_long']:,} texts are longer than the model reads")
+        raise click.ClickException(
+            f"{counts['too_long']:,} texts or queries are longer than the model reads"
+        )
 
 
 def _read_standard_input() -> str:

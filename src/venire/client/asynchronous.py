@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
 from contextlib import aclosing
 from functools import cached_property, partial
+from itertools import starmap
 from numbers import Integral
 from pathlib import Path
 from typing import Any, Final, Self
@@ -49,6 +50,7 @@ from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.errors import VerificationError
+from venire.protocol.inputs import ModelInput
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 from venire.protocol.policy import decode_genesis
 from venire.runtime import run_together, split_chunks
@@ -187,7 +189,7 @@ class AsyncClient:
 
     async def infer_many(
         self,
-        texts: Iterable[str],
+        texts: Iterable[str | ModelInput],
         *,
         request_ids: Iterable[str] | None = None,
         deadline_ms: int = DEFAULT_BULK_DEADLINE_MS,
@@ -197,6 +199,8 @@ class AsyncClient:
         handle_reply: Callable[[int, Reply], None] | None = None,
     ) -> list[Reply]:
         """Return the verified outcome of each text, in the order of `texts`.
+
+        A `ModelInput` in place of a text also has its query, and whether to truncate it.
 
         A refused request is submitted again under `derive_request_id`, at most
         `max_resubmission_count` times. `handle_reply` receives each index and final outcome as
@@ -240,7 +244,7 @@ class AsyncClient:
 
     async def iterate_replies(
         self,
-        texts: Iterable[str],
+        texts: Iterable[str | ModelInput],
         *,
         request_ids: Iterable[str] | None = None,
         deadline_ms: int = DEFAULT_BULK_DEADLINE_MS,
@@ -259,10 +263,10 @@ class AsyncClient:
                 for reply in results.iterate_replies():
                     yield reply
 
-    def create_runner(self, deadline_ms: int) -> TaskRunner[Any]:
-        """For this package's jobs. The runner starts worker processes once its job is long."""
+    def create_runner(self, deadline_ms: int, item_count: int = 0) -> TaskRunner[Any]:
+        """For this package's jobs. `item_count` is an estimate, or 0 if that is unknown."""
         workers = WorkerPool(self.create_copy) if count_usable_cores() > 1 else None
-        return TaskRunner(self, RequestWindow(deadline_s=deadline_ms / 1000), workers)
+        return TaskRunner(self, RequestWindow(deadline_s=deadline_ms / 1000), workers, item_count)
 
     async def submit_chunk(
         self,
@@ -348,7 +352,7 @@ class AsyncClient:
 
 
 def create_encoding_factory(
-    texts: Iterable[str], request_ids: Iterable[str] | None, options: BulkOptions
+    texts: Iterable[str | ModelInput], request_ids: Iterable[str] | None, options: BulkOptions
 ) -> TaskFactory[EncodedResults]:
     errors: list[Exception] = []
 
@@ -379,15 +383,19 @@ async def _drive_runner(
 
 
 def _create_submissions(
-    texts: Iterable[str], request_ids: Iterable[str] | None, options: BulkOptions
+    texts: Iterable[str | ModelInput], request_ids: Iterable[str] | None, options: BulkOptions
 ) -> Iterator[Submission]:
-    if isinstance(texts, str):
+    if isinstance(texts, str | ModelInput):
         raise ValueError("texts must be an iterable of strings, not one string")
     identifiers = iter(_generate_request_id, None) if request_ids is None else request_ids
-    return check_submissions(
-        _create_submission(request_id, text, options.deadline_ms, options.model)
-        for text, request_id in zip(texts, identifiers, strict=request_ids is not None)
-    )
+
+    def convert_input(item: str | ModelInput, request_id: str) -> Submission:
+        text, query, truncate = item if isinstance(item, ModelInput) else ModelInput(item)
+        deadline_ms, model, _ = options
+        return _create_submission(request_id, text, deadline_ms, model, query, bool(truncate))
+
+    pairs = zip(texts, identifiers, strict=request_ids is not None)
+    return check_submissions(starmap(convert_input, pairs))
 
 
 def _create_submission(*fields: object) -> Submission:

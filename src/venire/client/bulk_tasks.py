@@ -32,7 +32,11 @@ def check_submissions(submissions: Iterable[Submission]) -> Iterator[Submission]
 
 
 def take_submissions(submissions: Iterator[Submission], max_count: int) -> list[Submission]:
-    return take_items(submissions, max_count, lambda item: len(item.text), TASK_SIZE_BYTES)
+    return take_items(submissions, max_count, _measure_submission, TASK_SIZE_BYTES)
+
+
+def _measure_submission(submission: Submission) -> int:
+    return len(submission.text) + len(submission.query or "")
 
 
 @dataclass
@@ -41,7 +45,7 @@ class _SubmissionTask:
     options: BulkOptions
 
     def get_size_bytes(self) -> int:
-        return sum(len(submission.text) for submission in self.submissions)
+        return sum(map(_measure_submission, self.submissions))
 
 
 @dataclass

@@ -22,6 +22,7 @@ from venire.client.tasks import TaskFactory
 from venire.errors import VenireError
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
 from venire.protocol.certificate import Reply
+from venire.protocol.inputs import ModelInput
 from venire.runtime import cancel_tasks
 
 Parameters = ParamSpec("Parameters")
@@ -90,7 +91,7 @@ class Client:
 
     def iterate_replies(
         self,
-        texts: Iterable[str],
+        texts: Iterable[str | ModelInput],
         *,
         request_ids: Iterable[str] | None = None,
         deadline_ms: int = DEFAULT_BULK_DEADLINE_MS,
@@ -105,10 +106,10 @@ class Client:
                 yield from results.iterate_replies()
 
     def run_tasks(
-        self, create_task: TaskFactory[Result], *, deadline_ms: int
+        self, create_task: TaskFactory[Result], *, deadline_ms: int, item_count: int = 0
     ) -> Generator[Result, None, None]:
         """For this package's jobs: yield the result of each task, in order."""
-        runner = self._client.create_runner(deadline_ms)
+        runner = self._client.create_runner(deadline_ms, item_count)
         try:
             for task in runner.iterate_steps(create_task):
                 yield from self._run_coroutine(runner.advance(task))

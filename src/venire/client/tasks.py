@@ -65,13 +65,18 @@ class TaskRunner(Generic[Result]):
     """The caller creates each task, so that its own thread reads the input."""
 
     def __init__(
-        self, client: "AsyncClient", window: RequestWindow, workers: WorkerPool | None
+        self,
+        client: "AsyncClient",
+        window: RequestWindow,
+        workers: WorkerPool | None,
+        item_count: int = 0,
     ) -> None:
+        """`workers` take over once the items so far, or the expected `item_count`, are many."""
         self._client = client
         self._window = window
         self._workers = workers
         self._entries: deque[_Entry[Result]] = deque()
-        self._item_count = 0
+        self._item_count = item_count if item_count > _MAX_LOCAL_ITEM_COUNT else 0
         # The number of items that the next task may have, or 0 if no task may start.
         self._task_size = window.call_size
 

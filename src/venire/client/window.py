@@ -9,7 +9,7 @@ _MIN_CALL_COUNT: Final = 12
 # The answers of a call share batches, so a larger call costs fewer pairings per answer.
 MIN_CALL_SIZE: Final = 256
 MAX_CALL_SIZE: Final = 1_000
-_MAX_REQUEST_COUNT: Final = 28_000
+_MAX_REQUEST_COUNT: Final = 24_000
 _MIN_HORIZON_S: Final = 2.5
 
 

@@ -22,8 +22,8 @@ if TYPE_CHECKING:
 
 Result = TypeVar("Result")
 
-# Each takes up to 50 MB, and verifies about 3,000 answers a second.
-_MAX_WORKER_COUNT: Final = 7
+# Each takes up to 60 MB, and a job stays below 500 MB.
+_MAX_WORKER_COUNT: Final = 6
 # Another worker starts once each has this many tasks.
 _TASKS_PER_WORKER: Final = 3
 _LENGTH_SIZE_BYTES: Final = 8

@@ -62,7 +62,7 @@ def preload_model(path: Path) -> None:
 def load_preloaded_segments() -> None:
     """Make the segments of every preloaded model resident, so that later forks share them."""
     for engine in _PRELOADED_ENGINES.values():
-        engine.compute_outputs(["sample"])
+        engine.run_model([b"sample"])
 
 
 class EngineSet:

@@ -17,10 +17,10 @@ Outcome: TypeAlias = Literal["certified", "too_long", "refused"]
 _SCHEMA: Final = """
 PRAGMA journal_mode = OFF;
 PRAGMA cache_size = -16000;
-CREATE TABLE records (record_index INTEGER PRIMARY KEY, id_hash, text_hash, fields_hash);
+CREATE TABLE records (record_index INTEGER PRIMARY KEY, id_hash, input_hash, fields_hash);
 CREATE TABLE aliases (alias_hash PRIMARY KEY, id_hash) WITHOUT ROWID;
 CREATE TABLE replies (
-    position INTEGER PRIMARY KEY, id_hash, text_hash, fields_hash, outcome, request_id
+    position INTEGER PRIMARY KEY, id_hash, input_hash, fields_hash, outcome, request_id
 );
 CREATE TABLE placements (
     record_index INTEGER PRIMARY KEY, position, outcome, request_id, has_stale_fields
@@ -46,7 +46,7 @@ _HASH_SIZE_BYTES: Final = 12
 
 class ReplyRow(NamedTuple):
     id_hash: bytes
-    text_hash: bytes
+    input_hash: bytes
     fields_hash: bytes
     outcome: Outcome
     request_id: str | None  # None for a record's first ID, unless that is refused.
@@ -76,7 +76,7 @@ class JobIndex:
         for index, record in records:
             id_hash = hash_value(record.request_id.encode())
             rows.append(
-                (index, id_hash, hash_value(record.text.encode()), hash_value(record.fields))
+                (index, id_hash, hash_value(record.encode_input()), hash_value(record.fields))
             )
             for alias in list_aliases(record.request_id):
                 aliases.append((hash_value(alias.encode()), id_hash))
@@ -85,40 +85,40 @@ class JobIndex:
 
     def find_conflicting_record(self) -> int | None:
         """Return the first record that repeats an ID with another text. It ends `add_records`."""
-        self._database.execute("CREATE INDEX records_by_id ON records (id_hash, text_hash)")
+        self._database.execute("CREATE INDEX records_by_id ON records (id_hash, input_hash)")
         return self._fetch_number(
             """
             SELECT min(record_index) FROM (
-                SELECT record_index, text_hash != first_value(text_hash) OVER (
+                SELECT record_index, input_hash != first_value(input_hash) OVER (
                     PARTITION BY id_hash ORDER BY record_index
                 ) AS differs FROM records WHERE id_hash IN (
                     SELECT id_hash FROM records GROUP BY id_hash
-                    HAVING min(text_hash) != max(text_hash)
+                    HAVING min(input_hash) != max(input_hash)
                 )
             ) WHERE differs
             """
         )
 
-    def find_record_id_hash(self, request_id: str, text_hash: bytes | None) -> bytes | None:
-        """Identify the record of which `request_id` is an attempt. None matches any text."""
+    def find_record_id_hash(self, request_id: str, input_hash: bytes | None) -> bytes | None:
+        """Identify the record of which `request_id` is an attempt. None matches any input."""
         for origin in iterate_origins(request_id):
             for (id_hash,) in self._database.execute(
                 """
                 SELECT id_hash FROM records
                 WHERE id_hash IN (:id, (SELECT id_hash FROM aliases WHERE alias_hash = :id))
-                    AND (:text IS NULL OR text_hash = :text) LIMIT 1
+                    AND (:input IS NULL OR input_hash = :input) LIMIT 1
                 """,
-                {"id": hash_value(origin.encode()), "text": text_hash},
+                {"id": hash_value(origin.encode()), "input": input_hash},
             ):
                 return bytes(id_hash)
         return None
 
     def find_foreign_reply(self) -> int | None:
         """Link each retry to its record, and return the first position that matches no record."""
-        for position, request_id, text_hash in self._database.execute(
-            "SELECT position, request_id, text_hash FROM replies WHERE request_id IS NOT NULL"
+        for position, request_id, input_hash in self._database.execute(
+            "SELECT position, request_id, input_hash FROM replies WHERE request_id IS NOT NULL"
         ):
-            if id_hash := self.find_record_id_hash(request_id, text_hash):
+            if id_hash := self.find_record_id_hash(request_id, input_hash):
                 self._database.execute(
                     "UPDATE replies SET id_hash = ? WHERE position = ?", (id_hash, position)
                 )
@@ -126,7 +126,7 @@ class JobIndex:
             """
             SELECT min(position) FROM replies WHERE NOT EXISTS (
                 SELECT 1 FROM records
-                WHERE id_hash = replies.id_hash AND text_hash = replies.text_hash
+                WHERE id_hash = replies.id_hash AND input_hash = replies.input_hash
             )
             """
         )

@@ -16,7 +16,7 @@ from venire.client.errors import GatewayError
 from venire.client.file_job import request_ids
 from venire.client.file_job.index import JobIndex, Outcome
 from venire.client.file_job.output import ForeignOutputError, OutputFile
-from venire.client.file_job.records import RecordSpool, read_record_blocks
+from venire.client.file_job.records import InputOptions, RecordSpool, read_record_blocks
 from venire.client.file_job.tasks import CheckSavedReplies, MissingRecord, SubmitRecords
 from venire.client.reply_files import replace_fields
 from venire.client.synchronous import Client
@@ -61,6 +61,7 @@ def run_file_job(
     input_path: Path,
     output_path: Path,
     *,
+    input_options: InputOptions = InputOptions(),  # noqa: B008
     deadline_ms: int,
     model: str | None,
     progress: ProgressListener,
@@ -78,7 +79,7 @@ def run_file_job(
         options = BulkOptions(deadline_ms, model, DEFAULT_RESUBMISSION_COUNT)
         job = _FileJob(client, OutputFile(output_path), index, spool, options, progress)
         try:
-            return job.run(input_path)
+            return job.run(input_path, input_options)
         except sqlite3.OperationalError as error:
             raise VenireError(
                 f"cannot write the job's index: {error}. Set TMPDIR to a directory with free space."
@@ -94,10 +95,10 @@ class _FileJob:
     options: BulkOptions
     progress: ProgressListener
 
-    def run(self, input_path: Path) -> JobSummary:
+    def run(self, input_path: Path, input_options: InputOptions) -> JobSummary:
         prefix_path, model = self.output.get_sibling_path("job"), self.options.model
         id_prefix = self._check_saved_replies() or self._choose_prefix(prefix_path)
-        self._read_input(input_path, id_prefix)
+        self._read_input(input_path, input_options, id_prefix)
         self._match_saved_replies(input_path)
         write_json(prefix_path, _SavedPrefix(id_prefix, model))
         self.output.repair_end()
@@ -122,7 +123,10 @@ class _FileJob:
             return task
 
         id_prefix, model_ids, position = None, set[bytes](), 0
-        blocks = self.client.run_tasks(create_task, deadline_ms=self.options.deadline_ms)
+        item_count = self.output.estimate_reply_count()
+        blocks = self.client.run_tasks(
+            create_task, deadline_ms=self.options.deadline_ms, item_count=item_count
+        )
         with closing(blocks):
             for block in blocks:
                 self.index.add_replies(block.rows, position)
@@ -142,10 +146,10 @@ class _FileJob:
                 return saved.id_prefix
         return request_ids.create_prefix()
 
-    def _read_input(self, input_path: Path, id_prefix: str) -> None:
+    def _read_input(self, input_path: Path, input_options: InputOptions, id_prefix: str) -> None:
         self.progress.start_stage("Reading records")
         is_resumed = self.output.get_size_bytes() > 0
-        for block in read_record_blocks(input_path, id_prefix):
+        for block in read_record_blocks(input_path, input_options, id_prefix):
             # Generated IDs cannot conflict.
             self.index.add_records(
                 (index, record)
@@ -185,7 +189,10 @@ class _FileJob:
             items = take_items(records, max_count, MissingRecord.get_size_bytes, TASK_SIZE_BYTES)
             return SubmitRecords(items, self.options) if items else None
 
-        blocks = self.client.run_tasks(create_task, deadline_ms=self.options.deadline_ms)
+        item_count = self.spool.record_count - done_count
+        blocks = self.client.run_tasks(
+            create_task, deadline_ms=self.options.deadline_ms, item_count=item_count
+        )
         with closing(blocks):
             for block in blocks:
                 self.index.place_new_replies(

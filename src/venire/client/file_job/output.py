@@ -55,6 +55,9 @@ class OutputFile:
     def get_size_bytes(self) -> int:
         return self._version[1] if self._version else 0
 
+    def estimate_reply_count(self) -> int:
+        return self.get_size_bytes() // (600 if self.is_compressed else 5_000)
+
     def iterate_lines(self) -> Iterator[bytes]:
         """Yield each line that is not blank or cut off, including those of a truncated frame."""
         decompressor, line_start = StreamDecompressor(), bytearray()

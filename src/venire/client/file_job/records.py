@@ -1,5 +1,6 @@
 """A job's input. It is read once, so it may be a pipe or change while the job runs."""
 
+import json
 import pickle
 import re
 import tempfile
@@ -15,6 +16,7 @@ from venire.client.reply_files import MAX_FIELDS_SIZE_BYTES
 from venire.client.tasks import take_items
 from venire.model.datasets import DatasetError, TextRecord, read_records
 from venire.protocol.api import InvalidRequestError, Submission
+from venire.protocol.inputs import ModelInput
 
 _BLOCK_RECORD_COUNT: Final = 2_048
 _BLOCK_SIZE_BYTES: Final = 1024 * 1024
@@ -48,18 +50,31 @@ class RequestRecord(TextRecord):
         return record
 
 
+class InputOptions(NamedTuple):
+    query: str | None = None  # For every record.
+    query_field: str | None = None  # The field that holds each record's own query.
+    truncate: bool = False
+
+
 class Record(NamedTuple):
     request_id: str
     text: str
+    query: str | None
+    truncate: bool
     fields: bytes
     has_generated_id: bool
 
     def get_size_bytes(self) -> int:
-        return len(self.text) + len(self.fields)
+        return len(self.text) + len(self.query or "") + len(self.fields)
+
+    def encode_input(self) -> bytes:
+        return ModelInput(self.text, self.query, self.truncate).encode()
 
 
-def read_record_blocks(input_path: Path, id_prefix: str) -> Iterator[list[Record]]:
-    records = _read_checked_records(input_path, id_prefix)
+def read_record_blocks(
+    input_path: Path, options: InputOptions, id_prefix: str
+) -> Iterator[list[Record]]:
+    records = _read_checked_records(input_path, options, id_prefix)
     while block := take_items(
         records, _BLOCK_RECORD_COUNT, Record.get_size_bytes, _BLOCK_SIZE_BYTES
     ):
@@ -90,22 +105,32 @@ class RecordSpool:
             yield from msgspec.msgpack.decode(data, type=list[Record])
 
 
-def _read_checked_records(input_path: Path, id_prefix: str) -> Iterator[Record]:
+def _read_checked_records(
+    input_path: Path, options: InputOptions, id_prefix: str
+) -> Iterator[Record]:
     for number, record in enumerate(read_records(input_path, RequestRecord), start=1):
-        is_generated = record.request_id in (None, "")
-        request_id = "generated" if is_generated else str(record.request_id)
         try:
-            Submission(request_id, record.text).check_limits()
+            yield _check_record(record, options, id_prefix)
         except InvalidRequestError as error:
             raise DatasetError(f"{input_path}, record {number}: {error}") from error
-        if len(record.fields) > MAX_FIELDS_SIZE_BYTES:
-            raise DatasetError(
-                f"{input_path}, record {number}: its other fields have {len(record.fields)} bytes, "
-                f"expected at most {MAX_FIELDS_SIZE_BYTES}"
-            )
-        if is_generated:
-            request_id = generate_request_id(id_prefix, record.text)
-        yield Record(request_id, record.text, record.fields, is_generated)
+
+
+def _check_record(record: RequestRecord, options: InputOptions, id_prefix: str) -> Record:
+    text, fields, (query, query_field, truncate) = record.text, record.fields, options
+    if len(fields) > MAX_FIELDS_SIZE_BYTES:
+        raise InvalidRequestError(
+            f"its other fields have {len(fields)} bytes, expected at most {MAX_FIELDS_SIZE_BYTES}"
+        )
+    if query_field is not None:
+        query = json.loads(fields or "{}").get(query_field)
+        if not (isinstance(query, str) and query.strip()):
+            raise InvalidRequestError(f"its field {query_field!r} holds no query")
+    is_generated = record.request_id in (None, "")
+    request_id = "generated" if is_generated else str(record.request_id)
+    Submission(request_id, text, query=query).check_limits()
+    if is_generated:
+        request_id = generate_request_id(id_prefix, ModelInput(text, query, truncate).encode())
+    return Record(request_id, text, query, truncate, fields, is_generated)
 
 
 def _replace_surrogates(value: Any) -> Any:

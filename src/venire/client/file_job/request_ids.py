@@ -22,17 +22,18 @@ def create_prefix() -> str:
     return _GENERATED_ID_PREFIX + secrets.token_hex(8)
 
 
-def generate_request_id(prefix: str, text: str) -> str:
-    return f"{prefix}/{hash_fields('file record', prefix, text)[:16].hex()}"
+def generate_request_id(prefix: str, model_input: bytes) -> str:
+    return f"{prefix}/{hash_fields('file record', prefix, model_input)[:16].hex()}"
 
 
-def find_prefix(request_id: str, text: str | None) -> str | None:
-    """Return the prefix of a generated ID. `text` is None if it is unknown."""
+def find_prefix(request_id: str, model_input: bytes | None) -> str | None:
+    """Return the prefix of a generated ID. `model_input` is None if it is unknown."""
     if not request_id.startswith(_GENERATED_ID_PREFIX):
         return None
     prefix = request_id.partition("/")[0]
-    is_generated = text is None or request_id.startswith(generate_request_id(prefix, text))
-    return prefix if is_generated else None
+    if model_input is None or request_id.startswith(generate_request_id(prefix, model_input)):
+        return prefix
+    return None
 
 
 def choose_retry_id(record_id: str, refused_id: str) -> str:

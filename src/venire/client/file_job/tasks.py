@@ -68,7 +68,10 @@ class SubmitRecords:
         items, (deadline_ms, model, _) = self.records, self.options
         for _ in range(_MAX_RENEWAL_COUNT):
             submissions = [
-                Submission(item.request_id, item.record.text, deadline_ms, model) for item in items
+                Submission(
+                    request_id, record.text, deadline_ms, model, record.query, record.truncate
+                )
+                for _, record, request_id in items
             ]
             await client.submit_chunk(submissions, self.options, partial(store_result, items))
             # Only the user may replace an ID of their own.
@@ -111,13 +114,14 @@ class CheckSavedReplies:
                 raise ForeignOutputError(f"{self.output_name}, reply {number}: {error}") from None
             replies.append(reply)
             request_id, outcome = reply.request_id, _get_outcome(reply)
-            block.id_prefix = block.id_prefix or find_prefix(request_id, reply.text)
+            model_input = reply.get_input().encode()
+            block.id_prefix = block.id_prefix or find_prefix(request_id, model_input)
             if isinstance(reply.certificate, Certificate):
                 block.model_ids.add(reply.certificate.evidence.model_id)
             block.rows.append(
                 ReplyRow(
                     hash_value(request_id.encode()),
-                    hash_value(reply.text.encode()),
+                    hash_value(model_input),
                     hash_value(fields),
                     outcome,
                     request_id if outcome == "refused" or "~" in request_id else None,

@@ -18,10 +18,13 @@ from venire.gateway.frontend.problems import HttpError
 from venire.gateway.frontend.requests import RequestClient
 from venire.protocol import api
 from venire.protocol.certificate import Reply
+from venire.protocol.inputs import ModelInput
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.output import Output, build_output, encode_output
 from venire.tenancy.tenants import Tenant
 
+# OpenAI's limit is 300,000 tokens, and a token of prose has about 5 bytes.
+MAX_BODY_SIZE_BYTES: Final = 4 * 1024 * 1024
 # A call with more texts is bulk work, and has the default deadline of a bulk call.
 _MAX_INTERACTIVE_COUNT: Final = 64
 # The response is assembled in memory: about three copies of each certificate and output.
@@ -37,6 +40,8 @@ class TextBatch(NamedTuple):
     request_ids: Sequence[str] | None = None
     # Whether a derived ID replaces each of `request_ids` that another request has used up.
     are_ids_replaceable: bool = False
+    query: str | None = None
+    truncate: bool = False
 
 
 class CertifiedText(NamedTuple):
@@ -44,7 +49,7 @@ class CertifiedText(NamedTuple):
     output: Output
 
 
-def find_addressed_model(models: ModelCatalog, reference: str, call: Call) -> bytes:
+def find_addressed_model(models: ModelCatalog, reference: str | None, call: Call) -> bytes:
     """Like `find_model_id`, for protocols in which an unknown model is 404."""
     try:
         return models.find_model_id(reference, call.tenant)
@@ -66,6 +71,7 @@ async def certify_texts(
     item_size_bytes = (
         _ITEM_MEMORY_BYTES + _MEMORY_BYTES_PER_OUTPUT_BYTE * manifest.output_size_bytes
     )
+    item_size_bytes += 3 * len(batch.query or "")
     call.reservation.add_bytes(len(batch.texts) * item_size_bytes)
     deriver = IdDeriver(call.request.headers["Authorization"], model_id, time_s=time.time())
     replies = await BatchSubmitter(requests, call.tenant, batch, model_id, deriver).run()
@@ -102,9 +108,9 @@ class BatchSubmitter:
 
     async def run(self) -> list[Reply]:
         """Return a certified reply for each text."""
-        for index, text in self._missing_texts.items():
+        for index in self._missing_texts:
             request_id = self._batch.request_ids[index] if self._batch.request_ids else "derived"
-            api.Submission(request_id, text, self._deadline_ms).check_limits()
+            self._create_submission(index, request_id).check_limits()
         end_time_ms = read_clock_ms() + UNBOUND_TIME_SHARE * (self._deadline_ms or 0)
         async with aclosing(self._generate_ids()) as attempts:
             async for request_ids in attempts:
@@ -130,9 +136,18 @@ class BatchSubmitter:
             previous_ids = {}
         yield {index: secrets.token_hex(16) for index in self._missing_texts}
 
+    def _create_submission(self, index: int, request_id: str) -> api.Submission:
+        text, batch = self._missing_texts[index], self._batch
+        return api.Submission(
+            request_id, text, self._deadline_ms, self._model, batch.query, batch.truncate
+        )
+
     def _derive_ids(self, period: int, generation: int) -> dict[int, str]:
+        query, truncate = self._batch.query, self._batch.truncate
         return {
-            index: self._deriver.derive_id(text, period=period, generation=generation)
+            index: self._deriver.derive_id(
+                ModelInput(text, query, truncate).encode(), period=period, generation=generation
+            )
             for index, text in self._missing_texts.items()
         }
 
@@ -154,10 +169,7 @@ class BatchSubmitter:
     async def _submit_texts(self, request_ids: Mapping[int, str]) -> VenireError | None:
         """Return the error of a text that needs another ID, and raise any other error."""
         indices, id_error = list(request_ids), None
-        submissions = [
-            api.Submission(request_id, self._missing_texts[index], self._deadline_ms, self._model)
-            for index, request_id in request_ids.items()
-        ]
+        submissions = [self._create_submission(*item) for item in request_ids.items()]
         chunks = self._requests.submit_requests(
             self._tenant,
             submissions,
@@ -201,7 +213,8 @@ def _reject_long_texts(replies: Sequence[Reply], manifest: ModelManifest) -> Non
 
 def _require_output(reply: Reply, manifest: ModelManifest) -> Output:
     output = reply.output
-    if output is None or output.error or len(output.logits) != len(manifest.labels):
+    label_count = len(manifest.labels) if manifest.is_classifier else 0
+    if output is None or output.error or len(output.logits) != label_count:
         raise HttpError(409, f"request {reply.request_id!r} is bound to a model with other outputs")
     if output.logits and output.confidence is None:  # It accompanies a version 1 certificate.
         return build_output(manifest, encode_output(manifest, output), reply.text)

@@ -151,6 +151,10 @@ async def send_body(call: Call, body: bytes, headers: Mapping[str, str]) -> web.
     return response
 
 
+async def send_json(call: Call, body: bytes) -> web.StreamResponse:
+    return await send_body(call, body, {"Content-Type": JSON_TYPE})
+
+
 async def _write_chunk(call: Call, response: web.StreamResponse, chunk: bytes) -> None:
     try:
         async with asyncio.timeout(_WRITE_TIMEOUT_S):

@@ -32,6 +32,6 @@ class IdDeriver:
         # Whether the call may be the retry of one in the previous period.
         self.overlaps_previous_period = elapsed_s < _OVERLAP_S
 
-    def derive_id(self, text: str, *, period: int, generation: int) -> str:
-        message = period.to_bytes(8) + generation.to_bytes(1) + text.encode()
+    def derive_id(self, model_input: bytes, *, period: int, generation: int) -> str:
+        message = period.to_bytes(8) + generation.to_bytes(1) + model_input
         return hmac.digest(self._key, message, "sha256")[:_ID_SIZE_BYTES].hex()

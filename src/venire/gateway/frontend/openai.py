@@ -16,9 +16,7 @@ from venire.gateway.frontend.requests import RequestClient
 from venire.protocol import api
 from venire.protocol.certificate import Reply
 
-# OpenAI's limits are 2,048 inputs and 300,000 tokens. A token of prose has about 5 bytes.
-_MAX_INPUT_COUNT: Final = 2_048
-_MAX_BODY_SIZE_BYTES: Final = 4 * 1024 * 1024
+_MAX_INPUT_COUNT: Final = 2_048  # OpenAI's limit.
 # Embeddings that a call encodes before it yields to the loop: about 2 ms of work.
 _SLICE_SIZE: Final = 64
 # It cannot match inside a string, whose quotation marks are escaped.
@@ -34,6 +32,7 @@ class EmbeddingRequest(Struct, frozen=True):
     request_id: str | None = None
     deadline_ms: int | None = None
     include_replies: bool = False
+    truncate: bool = False
 
 
 class Embedding(Struct, frozen=True, tag_field="object", tag="embedding", omit_defaults=True):
@@ -80,7 +79,7 @@ class OpenAiRoutes:
                 self._create_embeddings,
                 "Submit texts to an embedding model and wait until all are certified",
                 body_type=EmbeddingRequest,
-                max_body_size_bytes=_MAX_BODY_SIZE_BYTES,
+                max_body_size_bytes=batches.MAX_BODY_SIZE_BYTES,
                 response_type=EmbeddingList,
             ),
         ]
@@ -114,7 +113,9 @@ class OpenAiRoutes:
         texts = [request.input] if isinstance(request.input, str) else request.input
         call_id = request.request_id
         request_ids = batches.expand_call_id(call_id, len(texts)) if call_id else None
-        batch = batches.TextBatch(texts, request.model, request.deadline_ms, request_ids)
+        batch = batches.TextBatch(
+            texts, request.model, request.deadline_ms, request_ids, truncate=request.truncate
+        )
         results = await batches.certify_texts(self._requests, models, call, batch)
         token_count = sum(result.output.token_count or 0 for result in results)
         embeddings: list[Any] = []  # Each is an encoded `Embedding`.
@@ -124,9 +125,7 @@ class OpenAiRoutes:
             if index % _SLICE_SIZE == _SLICE_SIZE - 1:
                 await asyncio.sleep(0)
         document = EmbeddingList(request.model, embeddings, TokenUsage(token_count, token_count))
-        return await calls.send_body(
-            call, calls.encode_line(document), {"Content-Type": calls.JSON_TYPE}
-        )
+        return await calls.send_json(call, calls.encode_line(document))
 
 
 def _build_embedding(

@@ -46,6 +46,8 @@ def build_error_response(error: VenireError, path: str = "") -> web.Response:
     problem = build_problem(status, detail)
     if path.startswith("/v2"):
         problem = replace(problem, error=detail, ready=False if path.endswith("/ready") else None)
+    elif path.removeprefix("/v1") in ("/rerank", "/tokenize"):
+        problem = replace(problem, error=detail)
     elif path.startswith(("/v1/embeddings", "/v1/models")):
         error_type = "invalid_request_error" if status < 500 else "server_error"
         problem = replace(problem, error={"message": detail, "type": error_type})

@@ -4,6 +4,7 @@ import asyncio
 import socket
 from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
 
 from venire.config import ConfigError
 from venire.gateway.config import GatewayConfig
@@ -18,6 +19,7 @@ from venire.gateway.frontend.openapi import create_openapi_route
 from venire.gateway.frontend.operations import OperationRoutes
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.router import Router
+from venire.gateway.frontend.text_inference import TextInferenceRoutes
 from venire.gateway.monitoring.response_counts import ResponseCounter, ResponseCounts
 from venire.protocol.api import is_loopback_host
 from venire.replica.processes import fork_child
@@ -35,7 +37,13 @@ def fork_frontends(config: GatewayConfig, response_counts: ResponseCounts) -> li
         await asyncio.get_running_loop().create_unix_connection(lambda: backend, sock=parent_socket)
         async with asyncio.TaskGroup() as group:
             server = group.create_task(
-                serve_api(backend, server_sockets, https, response_counts.get_counter(index))
+                serve_api(
+                    backend,
+                    server_sockets,
+                    https,
+                    response_counts.get_counter(index),
+                    config.model_directory,
+                )
             )
             await backend.wait_closed()
             server.cancel()
@@ -68,12 +76,14 @@ async def serve_api(
     sockets: list[socket.socket],
     https: HttpsContext | None,
     response_counter: ResponseCounter,
+    model_directory: Path | None,
 ) -> None:
     requests = RequestClient(backend)
     routes = [
         *InferenceRoutes(requests, response_counter).list_routes(),
         *OpenInferenceRoutes(backend, requests).list_routes(),
         *OpenAiRoutes(backend, requests).list_routes(),
+        *TextInferenceRoutes(backend, requests, model_directory).list_routes(),
         *OperationRoutes(backend).list_routes(),
         *create_dashboard_routes(backend),
     ]
