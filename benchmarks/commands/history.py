@@ -28,7 +28,6 @@ from venire.cluster.bench.texts import derive_text, generate_texts
 from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
-from venire.gateway.admission.inputs import commit_input
 from venire.gateway.config import GatewayConfig
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
@@ -46,6 +45,7 @@ from venire.protocol.threshold import compute_lagrange_coefficient
 from venire.replica.config import STORE_DIRECTORY_NAME
 from venire.runtime import cancel_tasks, split_chunks
 from venire.signer.config import SignerConfig, load_signer_keys
+from venire.tenancy.inputs import commit_input
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.secret_file import read_secrets
 

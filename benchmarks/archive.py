@@ -1,0 +1,183 @@
+"""Loads the ledger gateways of a local cluster of real processes.
+
+python -m benchmarks.commands.history DIR --answers 100000 --nodes 512 --strategy withhold
+python -m benchmarks.archive lookups DIR [--rate 1500 --rate 5000]
+python -m benchmarks.archive bulk [--gateways 9] [--nodes 12]
+"""
+
+import asyncio
+import json
+import ssl
+import subprocess
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from itertools import accumulate, cycle
+from math import inf
+from pathlib import Path
+from random import Random
+from tempfile import TemporaryDirectory
+from uuid import uuid4
+
+import aiohttp
+import click
+import psutil
+import uvloop
+
+from venire.client.config import load_client_config
+from venire.cluster.bench.texts import derive_text, generate_texts
+from venire.cluster.launcher import LocalCluster
+
+PEAK_RATE = 500  # Submissions a second.
+TIMEOUT_S = 2.0
+LEDGER_GATEWAY_COUNT = 3
+BULK_SIZE = 250
+
+
+@contextmanager
+def run_cluster(directory, *options):
+    command = [sys.executable, "-m", "venire", "cluster", "up", "--detach", "--dir", directory]
+    cluster = LocalCluster(Path(directory))
+    try:
+        subprocess.run([*command, *options], check=True, stdout=subprocess.DEVNULL)
+        yield cluster
+    finally:
+        cluster.down()
+
+
+def create_session(config, timeout_s):
+    context = ssl.create_default_context(cafile=config.ca_path)
+    return aiohttp.ClientSession(
+        headers={"Authorization": f"Bearer {config.api_key}"},
+        connector=aiohttp.TCPConnector(limit=500, ssl=context),
+        timeout=aiohttp.ClientTimeout(total=timeout_s),
+    )
+
+
+def create_submission(texts):
+    return {"request_id": (request_id := uuid4().hex), "text": derive_text(texts, request_id)}
+
+
+async def offer_load(config, rate, duration_s, answer_count):
+    """Return each call's latency from its scheduled time. 0 answers means submissions."""
+
+    async def send_call(url, due_s):
+        if answer_count:
+            [number] = random.choices(numbers, cum_weights=weights)
+            text, call = derive_text(texts, str(number)), session.get(f"{url}/{number}")
+        else:
+            submission = create_submission(texts)
+            text, call = submission["text"], session.post(url, json=submission)
+        try:
+            async with call as response:
+                reply = await response.json(content_type=None)
+        except (TimeoutError, aiohttp.ClientError):
+            return inf
+        if reply["status"] != "certified":
+            return inf
+        assert reply["text"] == text
+        return time.monotonic() - due_s
+
+    random, texts, tasks = Random(), generate_texts(), []
+    numbers = Random(0).sample(range(answer_count), answer_count)
+    weights = list(accumulate(1 / (rank + 1) for rank in range(answer_count)))
+    urls = cycle(f"{url}/v1/requests" for url in config.gateway_urls)
+    async with create_session(config, TIMEOUT_S) as session:
+        start_s = due_s = time.monotonic()
+        while (due_s := due_s + random.expovariate(rate)) < start_s + duration_s:
+            await asyncio.sleep(due_s - time.monotonic())
+            tasks.append(asyncio.create_task(send_call(next(urls), due_s)))
+        return await asyncio.gather(*tasks)
+
+
+async def send_bulk_calls(config, url, duration_s):
+    async def repeat_calls():
+        answer_count = 0
+        while time.monotonic() < end_s:
+            body = {"requests": [create_submission(texts) for _ in range(BULK_SIZE)]}
+            async with session.post(f"{url}/v1/bulk", data=json.dumps(body)) as response:
+                answer_count += (await response.read()).count(b'"status":"certified"')
+        return answer_count
+
+    texts, end_s = generate_texts(), time.monotonic() + duration_s
+    async with create_session(config, 60) as session:
+        return sum(await asyncio.gather(*(repeat_calls() for _ in range(6))))
+
+
+def run_coroutine(function, *arguments):
+    return uvloop.run(function(*arguments))
+
+
+def describe_latencies(futures):
+    values = sorted(value for future in futures for value in future.result())
+    p50_ms, p99_ms = (1000 * values[int(share * len(values))] for share in (0.5, 0.99))
+    share = sum(value < inf for value in values) / len(values)
+    return f"{share:.1%} answered, p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms"
+
+
+def read_loop_time_s(cluster):
+    """Return the mean CPU time of the ledger gateways' main processes."""
+    statuses = cluster.list_processes("gateway")[:LEDGER_GATEWAY_COUNT]
+    return sum(sum(psutil.Process(item.pid).cpu_times()[:2]) for item in statuses) / len(statuses)
+
+
+@click.group(help=__doc__)
+def main():
+    pass
+
+
+@main.command("lookups")
+@click.argument("directory")
+@click.option("--answers", "answer_count", default=100_000, help="As in the history.")
+@click.option("--rate", "rates", multiple=True, default=[1500, 5000], help="Lookups a second.")
+@click.option("--submissions", "submission_rate", default=PEAK_RATE, help="Submissions a second.")
+@click.option("--duration", "duration_s", default=10.0)
+def measure_lookups(directory, answer_count, rates, submission_rate, duration_s):
+    """Offer Zipf-distributed lookups beside the peak, both open loop."""
+    with run_cluster(directory) as cluster, ProcessPoolExecutor(max(rates) // 1000 + 2) as pool:
+        start_load = partial(
+            pool.submit, run_coroutine, offer_load, load_client_config(cluster.config_path)
+        )
+        start_load(submission_rate, 3, 0).result()
+        for rate in rates:
+            count, start_s = -(-rate // 1000), read_loop_time_s(cluster)
+            submissions = start_load(submission_rate, duration_s, 0)
+            lookups = [start_load(rate / count, duration_s, answer_count) for _ in range(count)]
+            click.echo(
+                f"{rate} lookups a second: {describe_latencies(lookups)}; "
+                f"submissions: {describe_latencies([submissions])}; "
+                f"loop {(read_loop_time_s(cluster) - start_s) / duration_s:.2f} cores"
+            )
+
+
+@main.command("bulk")
+@click.option("--gateways", "gateway_count", type=click.IntRange(6), default=9)
+@click.option("--nodes", "node_count", default=12)
+@click.option("--duration", "duration_s", default=15.0)
+def measure_bulk(gateway_count, node_count, duration_s):
+    """Send bulk calls to the light gateways, closed loop, and time the ledger gateways' loops."""
+    options = [f"--gateways={gateway_count}", f"--nodes={node_count}", "--span=6", "--log=etcd"]
+    with (
+        TemporaryDirectory() as directory,
+        run_cluster(directory, *options) as cluster,
+        ProcessPoolExecutor(gateway_count) as pool,
+    ):
+        config = load_client_config(cluster.config_path)
+        for seconds in (3, duration_s):  # The first pass is the warm-up.
+            start_s, start_cpu_s = time.monotonic(), read_loop_time_s(cluster)
+            futures = [
+                pool.submit(run_coroutine, send_bulk_calls, config, url, seconds)
+                for url in config.gateway_urls[LEDGER_GATEWAY_COUNT:]
+            ]
+            answer_count = sum(future.result() for future in futures)
+        cpu_s, elapsed_s = read_loop_time_s(cluster) - start_cpu_s, time.monotonic() - start_s
+    click.echo(
+        f"{60 * answer_count / elapsed_s:.0f} answers a minute; a ledger gateway's loop: "
+        f"{cpu_s / elapsed_s:.2f} cores, {1e6 * cpu_s / answer_count:.1f} µs per answer"
+    )
+
+
+if __name__ == "__main__":
+    main()
