@@ -94,6 +94,7 @@ class RequestService:
         # Reads and bulk submissions, by tenant and type. The queues are served in rotation.
         self._queues: OrderedDict[tuple[bytes, type], _Queue] = OrderedDict()
         self._queue_event = asyncio.Event()
+        self._has_served_submit = False  # In the latest slice of the queues' budget.
         # By each tenant whose rate limit is leasing tokens: the submissions that wait.
         self._leases: dict[bytes, dict[CallKey, Submit]] = {}
         self._tenants: Sequence[Tenant] = ()
@@ -451,7 +452,10 @@ class RequestService:
         budget = CpuBudget()
         while True:
             await self._queue_event.wait()
-            async with budget.acquire_slice(is_busy=bool(self._driver.requests)) as end_time_s:
+            # Faster admission would only lengthen the executor's queue, or reject a flood sooner.
+            is_elastic, self._has_served_submit = not self._has_served_submit, False
+            is_busy = bool(self._driver.requests)
+            async with budget.acquire_slice(is_busy=is_busy, is_elastic=is_elastic) as end_time_s:
                 while self._queues and time.monotonic() < end_time_s:
                     self._serve_next_call()
             if not self._queues:
@@ -465,6 +469,7 @@ class RequestService:
         if queue:
             self._queues[queue_key] = queue
         if isinstance(call, Submit):
+            self._has_served_submit = True
             self._detached_calls.release_memory((caller, call_id))
             self._submit_request(caller, call)
             return
