@@ -17,7 +17,6 @@ from venire.archive.reads.answers import AnswerReader
 from venire.clock import read_clock_ms
 from venire.config import load_config
 from venire.feed.calls import Read
-from venire.gateway.admission.inputs import commit_input
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection, deliver_message
 from venire.gateway.delivery.registrar import LedgerRegistrar
@@ -38,6 +37,7 @@ from venire.protocol.verifier import Verifier
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 from venire.service import run_service
+from venire.tenancy.inputs import commit_input
 from venire.tenancy.keyring import Keyring
 from venire.transport.compression import compress_inputs, decode_claim_outputs
 

@@ -195,7 +195,7 @@ def test_settlement_finishes_a_request_whose_binding_the_source_has_not_seen(clu
     for node in nodes:
         node.process.is_paused = True
     assert call_gateway(clients, light, "id", "text", wait_ms=0).get_status() == "pending"
-    cluster.gateways[source.process]._feed._origins.clear()
+    cluster.gateways[source.process].archive._feed._origins.clear()
     for node in nodes:
         node.process.resume()
     assert call_gateway(clients, light, "id", wait_ms=2_000).get_status() == "certified"

@@ -178,7 +178,7 @@ def test_gateway_can_falsify_only_the_usage_that_is_reported_under_its_name():
         append_entry(cluster, entry)
 
     def build_report():
-        [row] = gateway._usage.build_report([TENANT]).usage
+        [row] = gateway.archive._usage.build_report([TENANT]).usage
         return row
 
     with start_network(3) as (cluster, clients):

@@ -16,12 +16,13 @@ from tests.support.keyrings import VersionedKeyring
 from venire.feed.messages import LedgerHeartbeat, LightHeartbeat
 from venire.feed.upgrades import OLD_PEER_DETAIL, OLD_RULES_DETAIL
 from venire.gateway.admission.binder import build_accept
-from venire.gateway.admission.inputs import build_request, commit_input
+from venire.gateway.admission.inputs import build_request
 from venire.gateway.source import connections
 from venire.protocol.entries import Commit, decode_record, encode_record
 from venire.protocol.limits import RULES_VERSION
 from venire.protocol.requests import compute_request_key
 from venire.replica.messages import Status
+from venire.tenancy.inputs import commit_input
 
 
 def bind_as_release_0_4_0(cluster, request_id):

@@ -31,7 +31,7 @@ def network():
 
 def read_usage(cluster, name):
     async def build_report():
-        return cluster.gateways[process]._usage.build_report([TENANT])
+        return cluster.gateways[process].archive._usage.build_report([TENANT])
 
     process = cluster.machines[name].process
     task = process.start_task(build_report())

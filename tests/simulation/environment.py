@@ -18,7 +18,7 @@ from tests.support.substitution import substitute
 from venire.feed import calls as messages
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.server import open_api_sockets, serve_api
-from venire.gateway.gateway import LedgerGateway
+from venire.gateway.ledger_gateway import LedgerGateway
 from venire.gateway.light_gateway import LightGateway
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient

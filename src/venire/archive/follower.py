@@ -5,7 +5,7 @@ import logging
 import math
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Final
 
@@ -19,7 +19,6 @@ from venire.feed.lease import LEASE_WAIT_S, Lease
 from venire.feed.messages import LightHeartbeat
 from venire.feed.peer_errors import SignerMonitor, find_gateway_errors
 from venire.feed.upgrades import OLD_PEER_DETAIL, has_old_rules
-from venire.gateway.config import GatewayConfig
 from venire.ledger.freshness import ReadingBaseline
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import CompletedRound
@@ -30,6 +29,7 @@ from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_reco
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_GATEWAY_COUNT
 from venire.protocol.merkle import MerkleTree
+from venire.replica.config import ReplicaConfig
 from venire.replica.messages import (
     ErasedUsage,
     FindUnboundKeys,
@@ -43,7 +43,6 @@ from venire.replica.messages import (
 )
 from venire.replica.peers import InboundPeer
 from venire.replica.replica import Replica, VerifierPools
-from venire.transport.dialing import parse_address
 
 logger = logging.getLogger(__name__)
 
@@ -58,17 +57,24 @@ _LOG_TIME_TIMEOUT_S: Final = 5.0
 
 
 class Follower(Replica):
-    def __init__(self, config: GatewayConfig, pools: VerifierPools) -> None:
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        pools: VerifierPools,
+        *,
+        api_port: int = 0,
+        answer_query: Callable[[FindUnboundKeys | ListErasedUsage], UnboundKeys | ErasedUsage]
+        | None = None,
+    ) -> None:
+        """`answer_query` serves the other gateways, and `api_port` is reported to them."""
         super().__init__(config, pools)
         self.is_serving = False
-        self._api_port = parse_address(config.api_listen_address)[1]
+        self._api_port = api_port
+        self._answer_query = answer_query
         self.lease = Lease(self.log)
         # The light gateways that have just connected, and the latest heartbeat of the live ones.
         self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue(MAX_GATEWAY_COUNT)
         self.light_statuses: dict[str, LightHeartbeat] = {}
-        # Returns those of the keys that this gateway may still bind.
-        self.find_unbound_keys: Callable[[Collection[bytes]], set[bytes]] = set
-        self.list_erased_usage: Callable[[], list[bytes]] = list
         # Its consumer never waits for anything else, so it is emptied in each loop iteration.
         self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
         self._updated_round = self.signed_header.round
@@ -255,11 +261,12 @@ class Follower(Replica):
             peer.abort()
         elif isinstance(query, OpenFeed):
             self.feed_peers.put_nowait(peer)
-        elif isinstance(query, FindUnboundKeys) and peer.role == "gateway":
-            held_keys = self.find_unbound_keys(query.request_keys)
-            peer.send_message(UnboundKeys(tuple(sorted(held_keys))))
-        elif isinstance(query, ListErasedUsage) and peer.role == "gateway":
-            peer.send_message(ErasedUsage(self.list_erased_usage()))
+        elif (
+            isinstance(query, FindUnboundKeys | ListErasedUsage)
+            and peer.role == "gateway"
+            and self._answer_query
+        ):
+            peer.send_message(self._answer_query(query))
         else:
             super()._handle_query(peer, query)
 

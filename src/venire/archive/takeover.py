@@ -14,17 +14,16 @@ from dataclasses import dataclass
 from hashlib import sha256
 from operator import itemgetter
 from statistics import median
-from typing import Final
+from typing import Final, NamedTuple, Protocol
 
 from venire.archive.reads.answers import AnswerReader
 from venire.errors import VenireError
-from venire.gateway.admission.inputs import BULK_DEADLINE_MS, build_request
-from venire.gateway.executor.request import Request
 from venire.ledger.ledger import CompletedRound, Ledger
 from venire.ledger.schema import PendingRequest
 from venire.protocol.entries import Accept, Settle
 from venire.protocol.header import Header
 from venire.protocol.limits import SETTLE_WINDOW_MS
+from venire.tenancy.inputs import Input
 
 # An honest gateway reports its own stall. One that claims to be serving may settle nothing for
 # this share of the time to an entry's earliest deadline, within these bounds.
@@ -42,6 +41,21 @@ _CHECK_SAMPLE_COUNT: Final = 5
 # Decrypting and queuing this many requests blocks the loop for about 10 ms.
 _MAX_ADOPTIONS_PER_CALL: Final = 1024
 _MAX_INSPECTIONS_PER_CALL: Final = 512
+
+
+class ScheduledRequest(Protocol):
+    """A request that this gateway executes."""
+
+    input_commitment: bytes
+    model_id: bytes
+
+
+class AdoptedRequest(NamedTuple):
+    key: bytes
+    stored: Input
+    origin: str
+    model_id: bytes
+    deadline_ms: int
 
 
 @dataclass(slots=True, eq=False)
@@ -99,7 +113,7 @@ class Takeover:
         self._is_stale = True
 
     def handle_round(
-        self, completed: CompletedRound, scheduled: Mapping[bytes, Request]
+        self, completed: CompletedRound, scheduled: Mapping[bytes, ScheduledRequest]
     ) -> list[bytes]:
         """Return the keys in `scheduled` that another gateway or another input bound first."""
         self._is_stale |= completed.header.round != self._header.round + 1
@@ -132,12 +146,12 @@ class Takeover:
 
     def adopt_requests(
         self,
-        scheduled: Mapping[bytes, Request],
+        scheduled: Mapping[bytes, ScheduledRequest],
         *,
         serving_reports: Mapping[str, bool],
         served_model_ids: Collection[bytes],
         is_congested: bool,
-    ) -> list[Request]:
+    ) -> list[AdoptedRequest]:
         """Return requests to add to `scheduled`. Call it periodically while the ledger is current.
 
         Another gateway's requests are adopted only for `served_model_ids`. If the whole pool is
@@ -151,7 +165,7 @@ class Takeover:
         min_wait_ms = (
             _MAX_PROGRESS_TIMEOUT_MS if is_congested else max(min_wait_ms, _REPORT_DELAY_MS)
         )
-        adopted: list[Request] = []
+        adopted: list[AdoptedRequest] = []
         pending_keys = self._ledger.requests.pending.keys()
         payload_gaps = self._ledger.tables.payload_gaps
         for _ in range(min(len(self._rotation), _MAX_INSPECTIONS_PER_CALL)):
@@ -254,8 +268,8 @@ class Takeover:
         return [accept.origin, *others]
 
     def _read_requests(
-        self, accept: _OpenAccept, scheduled: Mapping[bytes, Request]
-    ) -> Iterator[Request]:
+        self, accept: _OpenAccept, scheduled: Mapping[bytes, ScheduledRequest]
+    ) -> Iterator[AdoptedRequest]:
         for key in accept.request_keys:
             state = self._ledger.requests.pending.get(key)
             if state is None or state.accept_position != accept.position:
@@ -266,16 +280,8 @@ class Takeover:
                 stored = self._reader.read_input(key, state)
             except VenireError:
                 continue  # The text is erased or unreadable, so the ledger refuses the request.
-            yield build_request(
-                key,
-                stored,
-                # One fair share for each origin, however many requests it has bound.
-                tenant_id=accept.origin.encode(),
-                model_id=state.model_id,
-                deadline_ms=state.deadline_ms,
-                is_bulk=state.deadline_ms - self._header.time_ms > BULK_DEADLINE_MS,
-            )
+            yield AdoptedRequest(key, stored, accept.origin, state.model_id, state.deadline_ms)
 
 
-def _is_bound_as(request: Request, state: PendingRequest) -> bool:
+def _is_bound_as(request: ScheduledRequest, state: PendingRequest) -> bool:
     return (request.input_commitment, request.model_id) == (state.input_commitment, state.model_id)

@@ -64,6 +64,9 @@ class UsageMeter:
             async with asyncio.timeout(_SCAN_TIMEOUT_S):
                 await self._follower.wait_until(lambda: not self._unpublished.is_scan_pending())
 
+    def list_erased_rows(self) -> list[bytes]:
+        return self._unpublished.list_erased_rows()
+
     async def recover_erased_rows(self) -> None:
         await self._unpublished.recover_erased_rows()
 

@@ -105,7 +105,6 @@ class UnpublishedUsage:
         self._catch_up_round = self._header.round
         self._answered_names: set[str] = set()
         self._recovery_end_s = math.inf
-        follower.list_erased_usage = self._list_erased_rows
         for key, data in self._ledger.tables.unpublished_usage.scan():
             with suppress(UnreadablePayloadError):
                 row = msgspec.msgpack.decode(keyring.decrypt_record(data), type=EntryUsage)
@@ -190,7 +189,7 @@ class UnpublishedUsage:
             )
         )
 
-    def _list_erased_rows(self) -> list[bytes]:
+    def list_erased_rows(self) -> list[bytes]:
         pruned_position, erasures = self._ledger.get_pruned_position(), self._ledger.erasures
         records = (
             msgspec.msgpack.encode(

@@ -14,15 +14,7 @@ from typing import Any, Final, NamedTuple
 
 from prometheus_client import CollectorRegistry
 
-from venire.archive.erasure.eraser import Eraser
-from venire.archive.erasure.unbound_keys import UnboundKeyFinder
-from venire.archive.feed_server import FeedServer
-from venire.archive.follower import Follower
-from venire.archive.operations import LedgerOperations
-from venire.archive.reads.answers import AnswerReader
-from venire.archive.reads.barriers import LedgerReads
-from venire.archive.takeover import Takeover
-from venire.archive.usage import UsageMeter, UsagePublisher
+from venire.archive.usage import UsagePublisher
 from venire.feed.calls import CallHandler, Settings
 from venire.feed.interface import Operations, Reads, RoundUpdate, Store
 from venire.feed.lease import read_boot_time_ms
@@ -35,7 +27,7 @@ from venire.gateway.admission.service import RequestService
 from venire.gateway.call_router import CallRouter
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
-from venire.gateway.delivery.registrar import LedgerRegistrar, Registrar
+from venire.gateway.delivery.registrar import Registrar
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.driver import Driver
 from venire.gateway.executor.batch import GatewayIdentity
@@ -50,7 +42,6 @@ from venire.gateway.operations import OperationService
 from venire.protocol.api import GatewayProgress
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
-from venire.replica.metrics import register_replica_metrics
 from venire.replica.peers import PeerMesh
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
@@ -272,82 +263,3 @@ class Gateway(ABC):
         is_incomplete = lease.may_have_retired_holder() or self._requests.has_erased_appends()
         if has_current_tenants and all(acknowledgements) and not is_incomplete:
             self._confirmed_round = lease.applied_round
-
-
-class LedgerGateway(Gateway):
-    """Keeps the whole ledger, takes over other gateways' requests and serves the light gateways."""
-
-    def __init__(
-        self, config: GatewayConfig, children: ChildProcesses, shipped_model_id: bytes
-    ) -> None:
-        secret_file = SecretFile(config.secret_path, config.tls.key_path)
-        self._store_tasks = BackgroundTasks()
-        self.follower = follower = Follower(config, children.pools)
-        reader = AnswerReader(follower.ledger, secret_file.keyring)
-        self._reads = LedgerReads(follower, reader, self._store_tasks)
-        self._eraser = Eraser(follower, secret_file.keyring)
-        self._usage = UsageMeter(follower, secret_file.keyring)
-        self._takeover = Takeover(config.name, follower.ledger, reader)
-        self._ledger_registrar = LedgerRegistrar(follower, self._store_tasks)
-        super().__init__(
-            config,
-            children,
-            shipped_model_id,
-            secret_file=secret_file,
-            store=follower,
-            reads=self._reads,
-            store_operations=LedgerOperations(
-                follower,
-                self._eraser,
-                self._usage,
-                lambda: self.tenant_directory.tenants,
-                may_be_held=lambda key: self._key_finder.may_be_held(key),
-                take_read_token=lambda tenant_id: self._rate_limits.take_read_token(tenant_id),
-            ),
-            registrar=self._ledger_registrar,
-            peers=follower.peers,
-        )
-        self._feed = FeedServer(
-            follower, self._reads, self._takeover, self._router, self._get_erased_round
-        )
-        self._key_finder = UnboundKeyFinder(follower, self._feed)
-        follower.find_unbound_keys = self._requests.find_unbound_keys
-        register_replica_metrics(follower, self._registry)
-
-    def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
-        return [
-            self._store_tasks.run(),
-            self.follower.append_barriers(),
-            self.follower.monitor_catch_up(),
-            self._ledger_registrar.run(),
-            self._eraser.reseal_payloads(),
-            self._eraser.erase_expired_requests(self.tenant_directory),
-            self._feed.run(),
-            self._key_finder.run(),
-            self._usage.run(),
-            self._adopt_requests(),
-        ]
-
-    def _handle_store_round(self, update: RoundUpdate) -> None:
-        self._usage.handle_round(update)
-        self._feed.handle_round(update)
-        self._reads.handle_round(update)
-        self._remove_requests(self._takeover.handle_round(update.completed, self.driver.requests))
-
-    def _get_erased_round(self) -> int | None:
-        """Without a lease, a gateway cannot erase, so the operator does not wait for it."""
-        return self._eraser.erased_round if self._store.lease.is_valid() else None
-
-    async def _adopt_requests(self) -> None:
-        while True:
-            await asyncio.sleep(_HEALTH_INTERVAL_S)
-            if self.follower.can_write():
-                for request in self._takeover.adopt_requests(
-                    self.driver.requests,
-                    serving_reports=self.follower.get_serving_reports(),
-                    served_model_ids=self._health.served_model_ids,
-                    is_congested=self.driver.executor.scheduler.is_congested(),
-                ):
-                    self.driver.add_request(request)
-            else:
-                self._takeover.pause_tracking()

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Coroutine
+from collections.abc import Collection, Coroutine
 from statistics import median_low
 from typing import Any, Final
 
@@ -38,7 +38,7 @@ class LightGateway(Gateway):
     ) -> None:
         genesis = decode_genesis(config.genesis_path.read_bytes())
         self._data_directory = config.data_directory
-        self._sources = Sources(config, self._handle_tenants_proof)
+        self._sources = Sources(config, self._handle_tenants_proof, self._find_unbound_keys)
         self._remote_store = RemoteStore(config, genesis, self._sources, children.pools)
         self._round_source: SourceConnection | None = None  # That of the latest round.
         self._calls = RemoteCalls(self._sources)
@@ -58,11 +58,11 @@ class LightGateway(Gateway):
         ProcessCollector(registry=self._registry)
 
     def _create_frontend_handler(self) -> CallHandler:
-        lookups = BindingLookups(self._sources, self._router)
-        self._sources.find_unbound_keys = lambda keys: (
-            lookups.find_delayed_keys(keys) | self._requests.find_unbound_keys(keys)
-        )
-        return lookups
+        self._lookups = BindingLookups(self._sources, self._router)
+        return self._lookups
+
+    def _find_unbound_keys(self, keys: Collection[bytes]) -> set[bytes]:
+        return self._lookups.find_delayed_keys(keys) | self._requests.find_unbound_keys(keys)
 
     def _handle_tenants_proof(self, proof: TenantsProof) -> None:
         self.tenant_directory.add_proof(proof)

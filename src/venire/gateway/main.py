@@ -3,7 +3,8 @@
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.relay import fork_relays
 from venire.gateway.frontend.server import fork_frontends
-from venire.gateway.gateway import ChildProcesses, LedgerGateway
+from venire.gateway.gateway import ChildProcesses
+from venire.gateway.ledger_gateway import LedgerGateway
 from venire.gateway.light_gateway import LightGateway
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.model.weights import read_shipped_model_id

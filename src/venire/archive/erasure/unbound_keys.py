@@ -1,6 +1,7 @@
 """Asks every gateway whether it holds a submission that it may still bind."""
 
 import asyncio
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from itertools import islice
 from typing import Final
@@ -17,7 +18,13 @@ _LIVENESS_TIMEOUT_S: Final = 2.0
 
 
 class UnboundKeyFinder:
-    def __init__(self, follower: Follower, feed: FeedServer) -> None:
+    def __init__(
+        self,
+        follower: Follower,
+        feed: FeedServer,
+        find_own_keys: Callable[[Collection[bytes]], set[bytes]],
+    ) -> None:
+        self._find_own_keys = find_own_keys
         self._follower = follower
         self._feed = feed
         self._results: dict[bytes, asyncio.Future[bool]] = {}  # By each key of a later query.
@@ -58,7 +65,7 @@ class UnboundKeyFinder:
         return self._follower.get_serving_reports().keys() >= set(self._list_other_gateways())
 
     async def _query_gateways(self, keys: tuple[bytes, ...]) -> set[bytes]:
-        held_keys, query = self._follower.find_unbound_keys(keys), FindUnboundKeys(keys)
+        held_keys, query = self._find_own_keys(keys), FindUnboundKeys(keys)
         for response in await asyncio.gather(
             *(self._query_gateway(name, query) for name in self._list_other_gateways())
         ):

@@ -12,7 +12,6 @@ from venire.archive.reads.payloads import PayloadReader
 from venire.feed.calls import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
 from venire.feed.errors import ConflictError, PrunedError, UnknownRequestError
 from venire.feed.proofs import build_batch_proof
-from venire.gateway.admission.inputs import Input
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.entries import Accept, Settle
@@ -22,6 +21,7 @@ from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.policy import Policy
 from venire.protocol.requests import build_input_tree
+from venire.tenancy.inputs import Input
 from venire.tenancy.keyring import Keyring, UnreadablePayloadError
 
 # About 30 KiB each.

@@ -63,7 +63,7 @@ class CrashingFollower(Follower):
 
 def main() -> None:
     CrashingFollower.crash_step = sys.argv[1]
-    with patch("venire.gateway.gateway.Follower", CrashingFollower):
+    with patch("venire.archive.archive.Follower", CrashingFollower):
         run_gateway(load_config(GatewayConfig, Path(sys.argv[-1])))
 
 

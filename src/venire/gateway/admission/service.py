@@ -26,7 +26,7 @@ from venire.gateway.admission.atomic_calls import AtomicCalls
 from venire.gateway.admission.binder import RequestBinder
 from venire.gateway.admission.detached_calls import DetachedCalls
 from venire.gateway.admission.expiries import ExpiryTimers
-from venire.gateway.admission.inputs import BULK_DEADLINE_MS, build_request, commit_input
+from venire.gateway.admission.inputs import BULK_DEADLINE_MS, build_request
 from venire.gateway.admission.own_answers import OwnAnswers
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.gateway.driver import Driver
@@ -35,6 +35,7 @@ from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.monitoring.health import Health
 from venire.runtime import BackgroundTasks, run_together
+from venire.tenancy.inputs import commit_input
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import Tenant
 

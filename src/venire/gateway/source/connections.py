@@ -98,7 +98,10 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
 
 class Sources:
     def __init__(
-        self, config: GatewayConfig, handle_tenants_proof: Callable[[feed.TenantsProof], None]
+        self,
+        config: GatewayConfig,
+        handle_tenants_proof: Callable[[feed.TenantsProof], None],
+        find_unbound_keys: Callable[[Collection[bytes]], set[bytes]],
     ) -> None:
         self._config = config
         self.handle_tenants_proof = handle_tenants_proof
@@ -110,7 +113,7 @@ class Sources:
         self._penalty_ends_s: dict[str, float] = {}
         self.revocations = RevocationSet(config.tls.ca_path)
         # Returns those of the keys that this gateway may still bind.
-        self.find_unbound_keys: Callable[[Collection[bytes]], set[bytes]] = set
+        self.find_unbound_keys = find_unbound_keys
         self.selected: SourceConnection | None = None
         # Without a source, a ledger gateway that is not current still serves its public log and
         # its status.
