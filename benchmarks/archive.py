@@ -8,8 +8,6 @@ python -m benchmarks.archive bulk [--gateways 9] [--nodes 12]
 import asyncio
 import json
 import ssl
-import subprocess
-import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
@@ -37,11 +35,13 @@ BULK_SIZE = 250
 
 
 @contextmanager
-def run_cluster(directory, *options):
-    command = [sys.executable, "-m", "venire", "cluster", "up", "--detach", "--dir", directory]
+def run_cluster(directory, **options):
+    """`options` create it first."""
     cluster = LocalCluster(Path(directory))
+    if options:
+        cluster.create(**options)
     try:
-        subprocess.run([*command, *options], check=True, stdout=subprocess.DEVNULL)
+        cluster.up()
         yield cluster
     finally:
         cluster.down()
@@ -158,10 +158,14 @@ def measure_lookups(directory, answer_count, rates, submission_rate, duration_s)
 @click.option("--duration", "duration_s", default=15.0)
 def measure_bulk(gateway_count, node_count, duration_s):
     """Send bulk calls to the light gateways, closed loop, and time the ledger gateways' loops."""
-    options = [f"--gateways={gateway_count}", f"--nodes={node_count}", "--span=6", "--log=etcd"]
+    options = {
+        "node_count": node_count,
+        "gateway_count": gateway_count,
+        "segments_per_committee": 6,
+    }
     with (
         TemporaryDirectory() as directory,
-        run_cluster(directory, *options) as cluster,
+        run_cluster(directory, log_backend="etcd", **options) as cluster,
         ProcessPoolExecutor(gateway_count) as pool,
     ):
         config = load_client_config(cluster.config_path)
