@@ -24,3 +24,7 @@ def test_lookups_run(tmp_path):
 
 def test_gateway_cpu_runs():
     assert "µs per answer" in run_benchmark("gateway_cpu --count 500")
+
+
+def test_bulk_load_runs():
+    assert "µs per answer" in run_benchmark("archive bulk --gateways 6 --nodes 5 --duration 1")

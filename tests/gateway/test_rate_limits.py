@@ -17,7 +17,9 @@ from tests.gateway.test_tenant_directory import (
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.faults import FaultInjector
+from venire.feed.records import RateRecord, TokenHold
 from venire.gateway.admission import rate_limits
+from venire.gateway.admission.buckets import SharedBuckets, StoredRecord
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import PutRecord, decode_record
@@ -186,3 +188,11 @@ def test_bursts_keep_to_the_limit_under_faults(seed):
         assert cluster.loop.errors == []
         # The gateways' estimates of log time differ, by far less than the refill of one token.
         assert 100 <= compute_largest_burst(takes, 120) <= 121
+
+
+def test_claims_for_unknown_tenants_cost_no_work():
+    holds = dict.fromkeys([b"known", b"unknown"], TokenHold(1, 1, 0))
+    records = {"other": StoredRecord(1, RateRecord(0, {}, {}, {}, holds, 0))}
+    names = {"own", "other"}
+    buckets = SharedBuckets("own", records, listed_names=names, tenant_ids=[b"known"], now_us=0)
+    assert list(buckets.claims) == [b"known"]

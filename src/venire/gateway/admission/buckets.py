@@ -44,7 +44,7 @@ class SharedBuckets:
         now_us: int,
     ) -> None:
         self._name = name
-        self.records = records
+        self.records, self.tenant_ids = records, tenant_ids
         # By gateway: twice the version of its record, plus 1 if the holds have counted as spent.
         self.revisions: dict[str, int] = {}
         # When the next hold ends, which outdates this view.
@@ -103,5 +103,5 @@ class SharedBuckets:
         self._default_hold_us += record.default_hold_us
         for tenant_id, hold in record.holds.items():
             self._extra_holds_us[tenant_id] += hold.size_us - record.default_hold_us
-            if hold.claim_us:
+            if hold.claim_us and tenant_id in self.tenant_ids:
                 self.claims[tenant_id].append(_Claim((hold.claim_time_us, gateway), hold.claim_us))

@@ -158,7 +158,7 @@ class RateLimits:
             if self._claims or self._is_active():
                 self._load_records()
                 self._resolve_claims()
-                if self._confirmed is None or any(map(self._is_blocking, self._buckets.claims)):
+                if self._confirmed is None:
                     self._write_event.set()
 
     async def _write_records(self) -> None:
@@ -173,6 +173,8 @@ class RateLimits:
         async with self._write_lock:
             if not self._is_active():
                 return
+            # The record omits the debts of unknown tenants, so these must be as new as the records.
+            self._tenant_directory.update()
             self._load_records()
             key = self._get_record_key(self._store.name)
             version, record = self._records.get_value(key).version, self._build_record()
@@ -197,12 +199,17 @@ class RateLimits:
             version, record, writer = self._records.get_value(self._get_record_key(name))
             if writer == name and isinstance(record, RateRecord):
                 records[name] = StoredRecord(version, record)
-        if records != self._buckets.records or now_us >= self._buckets.expiry_time_us:
+        previous, tenant_ids = self._buckets, self._tenant_directory.rate_limits
+        if (
+            records != previous.records
+            or tenant_ids is not previous.tenant_ids
+            or now_us >= previous.expiry_time_us
+        ):
             self._buckets = SharedBuckets(
                 self._store.name,
                 records,
                 listed_names=set(names),
-                tenant_ids=self._tenant_directory.rate_limits,
+                tenant_ids=tenant_ids,
                 now_us=now_us,
             )
         stored = records.get(self._store.name)
@@ -211,6 +218,8 @@ class RateLimits:
             self._confirmed, self._unconfirmed = stored, None
         elif stored != self._confirmed:
             self._confirmed = None
+        if self._buckets is not previous and any(map(self._is_blocking, self._buckets.claims)):
+            self._write_event.set()
 
     def _build_record(self) -> RateRecord:
         buckets, now_us = self._buckets, self._read_time_us()
