@@ -2,8 +2,8 @@
 
 Usage: python -m benchmarks.agreement SOURCE MODEL_FILE TEXTS.jsonl...
 
-Each record has a `text`, and for a model that needs a query also a `label`, from which the query is
-formed. It needs `torch`, `transformers` and `scipy`, which the lock file omits.
+Each record has a `text` and a `label`, from which a ranking's query is formed. It needs `torch`,
+`transformers` and `scipy`, which the lock file omits.
 """
 
 import argparse

@@ -3,13 +3,16 @@
 Usage: python -m benchmarks.runtimes SOURCE MODEL_FILE TEXTS.jsonl EXPORT_DIRECTORY
 
 It needs torch, transformers, onnx, onnxruntime, openvino and nncf, which the lock file omits.
-Each runtime gets one unpadded text at a time. Only venire's time includes tokenization and pooling.
+Each runtime gets the same texts alone, and in batches of one length, so that none is padded. Only
+venire's time includes tokenization and pooling.
 """
 
 import argparse
 import statistics
 import time
+from collections import defaultdict
 from functools import partial
+from itertools import cycle, islice
 from pathlib import Path
 
 import numpy as np
@@ -22,6 +25,7 @@ from venire.model.weights import load_model
 from venire.protocol.limits import SEGMENT_COUNT
 
 CALIBRATION_TEXT_COUNT = 32
+BATCH_SIZE = 8
 
 
 def export_models(source, directory, calibration_inputs):
@@ -86,6 +90,37 @@ def load_runtimes(directory):
     return runtimes
 
 
+def select_batches(texts, tokenizer, max_token_count):
+    """Yield batches whose lengths have the distribution of those of `texts`."""
+    texts_by_length = defaultdict(list)
+    lengths = [len(tokenizer.encode_text(text)) for text in texts]
+    for text, length in zip(texts, lengths, strict=True):
+        texts_by_length[length].append(text)
+    for length in lengths:
+        if length <= max_token_count:
+            yield list(islice(cycle(texts_by_length[length]), BATCH_SIZE))
+
+
+def measure_runtimes(runtimes, batches, tokenizer, repeat_count):
+    """Return the CPU ms per text of each pass. Runtimes alternate, so they see the same load."""
+    durations = {name: [0] * (1 + repeat_count) for name in runtimes}
+    text_count = sum(map(len, batches))
+    for pass_index in range(1 + repeat_count):
+        for start in range(0, len(batches), step := 16 // len(batches[0])):
+            inputs = [encode_batch(tokenizer, batch) for batch in batches[start : start + step]]
+            for name, run in runtimes.items():
+                start_time = time.process_time()
+                for item in batches[start : start + step] if name == "venire" else inputs:
+                    run(item)
+                durations[name][pass_index] += (time.process_time() - start_time) * 1e3 / text_count
+    # The first pass warms up.
+    return {name: values[1:] for name, values in durations.items()}
+
+
+def encode_batch(tokenizer, texts):
+    return {"input_ids": np.array(list(map(tokenizer.encode_text, texts)))}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("source")
@@ -99,39 +134,32 @@ def main():
     tokenizer = create_tokenizer(model.weights.tokenizer)
     texts = [record.text.encode() for record in read_records(arguments.texts_path, TextRecord)]
     np.random.default_rng(0).shuffle(texts)
-    texts = [text for text in texts if len(tokenizer.encode_text(text)) <= config.max_token_count]
-    inputs = [{"input_ids": np.array([tokenizer.encode_text(text)])} for text in texts]
+    all_batches = list(select_batches(texts, tokenizer, config.max_token_count))
     if not (arguments.export_directory / "int8.xml").exists():
-        export_models(
-            arguments.source, arguments.export_directory, inputs[-CALIBRATION_TEXT_COUNT:]
-        )
-    texts, inputs = texts[: arguments.count], inputs[: arguments.count]
+        samples = all_batches[-CALIBRATION_TEXT_COUNT:]
+        inputs = [encode_batch(tokenizer, batch[:1]) for batch in samples]
+        export_models(arguments.source, arguments.export_directory, inputs)
+    batches = all_batches[: max(arguments.count // BATCH_SIZE, 1)]
 
-    def run_engine(data):
+    def run_engine(values):
         for segment_index in range(SEGMENT_COUNT):
-            (data,) = engine.run_segment(segment_index, [data])
+            values = engine.run_segment(segment_index, values)
 
     runtimes = {"venire": run_engine} | load_runtimes(arguments.export_directory)
-    durations = {name: [0] * (1 + arguments.repeat_count) for name in runtimes}
-    # Runtimes alternate every 20 texts, so that they see the same load. The first pass warms up.
-    for pass_index in range(1 + arguments.repeat_count):
-        for start in range(0, len(texts), 20):
-            for name, run in runtimes.items():
-                start_time = time.process_time()
-                for item in (texts if name == "venire" else inputs)[start : start + 20]:
-                    run(item)
-                durations[name][pass_index] += (time.process_time() - start_time) * 1e3 / len(texts)
-
-    counts = np.array([item["input_ids"].size for item in inputs])
+    counts = np.array([len(tokenizer.encode_text(batch[0])) for batch in batches])
     weight_count = sum(map(config.count_block_weights, range(config.block_count)))
     macs = np.mean(counts * (weight_count + counts * config.block_count * config.channel_count))
     roofline_ms = macs / measure_peak_macs_per_s(engine.backend, 1001) * 1e3
     print(f"{arguments.source}, {engine.backend.name}: {counts.mean():.0f} tokens per text")
     print(f"{macs / 1e6:.0f} million multiply-accumulates, roofline {roofline_ms:.2f} ms")
-    for name, (_, *values) in durations.items():
-        median = statistics.median(values)
-        ratio = median / statistics.median(durations["venire"][1:])
-        print(f"{name:34} {median:6.2f} CPU ms, worst {max(values):6.2f}, {ratio:.2f} times")
+    singles = [[text] for batch in batches for text in batch]
+    for mode, inputs in (("alone", singles), ("batched", batches)):
+        durations = measure_runtimes(runtimes, inputs, tokenizer, arguments.repeat_count)
+        for name, values in durations.items():
+            median = statistics.median(values)
+            ratio = median / statistics.median(durations["venire"])
+            times = f"{median:6.2f} CPU ms, worst {max(values):6.2f}"
+            print(f"{mode:8}{name:34} {times}, {ratio:.2f} times")
 
 
 if __name__ == "__main__":

@@ -121,9 +121,14 @@ def test_student_is_compared_with_its_teacher(data_directory):
     ("arguments", "package_names", "expected_text"),
     [
         (
-            "benchmarks/agreement.py {0}/source {0}/imported.model {0}/train.jsonl",
+            "-m benchmarks.agreement {0}/source {0}/imported.model {0}/train.jsonl",
             "torch transformers",
-            "equal_token_count=8",
+            "cosine: mean 0.99",
+        ),
+        (
+            "-m benchmarks.tokenization {0}/source {0}/imported.model {0}/train.jsonl",
+            "transformers",
+            "30000 with equal tokens",
         ),
         (
             "-m benchmarks.runtimes {0}/source {0}/imported.model {0}/train.jsonl {0}/export",

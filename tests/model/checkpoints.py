@@ -47,12 +47,6 @@ CLASS_PREFIXES = {
     "xlm-roberta": "XLMRoberta",
     "mpnet": "MPNet",
 }
-LAYER_SHAPES = [(WIDTH, WIDTH)] * 4 + [
-    (WIDTH,),
-    (HIDDEN_WIDTH, WIDTH),
-    (WIDTH, HIDDEN_WIDTH),
-    (WIDTH,),
-]
 MODULES = [
     {"name": name, "type": f"sentence_transformers.models.{name}", "path": path}
     for name, path in [("Transformer", ""), ("Pooling", "1_Pooling"), ("Normalize", "2_Normalize")]
@@ -73,7 +67,13 @@ def write_vocabulary(directory, model_type):
 
 
 def write_checkpoint(
-    directory, model_type="bert", labels=(), layer_count=3, pooling=None, task=None
+    directory,
+    model_type="bert",
+    labels=(),
+    layer_count=3,
+    pooling=None,
+    task=None,
+    hidden_width=HIDDEN_WIDTH,
 ):
     # NumPy keeps the stream of this generator the same in every release.
     random = np.random.RandomState(0)
@@ -99,10 +99,16 @@ def write_checkpoint(
         tensors[f"{prefix}encoder.relative_attention_bias.weight"] = bias
     elif is_bert:
         add_module(f"{prefix}embeddings.token_type_embeddings", 2, WIDTH)
+    shapes = [(WIDTH, WIDTH)] * 4 + [
+        (WIDTH,),
+        (hidden_width, WIDTH),
+        (WIDTH, hidden_width),
+        (WIDTH,),
+    ]
     for index in range(layer_count):
         layer = f"{prefix}{'encoder' if is_bert else 'transformer'}.layer.{index}"
         modules = LAYER_MODULES.get(model_type, LAYER_MODULES["bert"])
-        for name, shape in zip(modules.split(), LAYER_SHAPES, strict=True):
+        for name, shape in zip(modules.split(), shapes, strict=True):
             add_module(f"{layer}.{name}", *shape)
     names = (
         "hidden_size intermediate_size num_attention_heads num_hidden_layers"
@@ -114,7 +120,7 @@ def write_checkpoint(
         "architectures": [CLASS_PREFIXES[model_type] + task],
         "vocab_size": word_count,
         "max_position_embeddings": position_count,
-        **dict(zip(names.split(), (WIDTH, HIDDEN_WIDTH, HEAD_COUNT, layer_count), strict=True)),
+        **dict(zip(names.split(), (WIDTH, hidden_width, HEAD_COUNT, layer_count), strict=True)),
     }
     if task == "ForQuestionAnswering":
         add_module("qa_outputs", 2, WIDTH)

@@ -17,6 +17,8 @@ from venire.model.weights import InvalidModelError, build_encoder_model
 from venire.protocol.limits import SEGMENT_COUNT
 
 TEXTS = [b"a" * count for count in (0, 1, 5, 14, 31, 38, 39)] + [b"\xff[SEP] b.a"]
+# The hidden values are two rotated groups and a remainder.
+VERSION_2_OPTIONS = {"has_position_bias": True, "hidden_channel_count": 1060}
 
 
 def run_segments(engine, inputs):
@@ -36,9 +38,9 @@ def run_segments(engine, inputs):
         ("random", {"head_kind": "relu", "label_count": 2}),
         ("extreme", {"head_kind": "first_embedding"}),
         ("zero", {}),
-        ("typical", {"has_position_bias": True}),
-        ("random", {"has_position_bias": True}),
-        ("extreme", {"has_position_bias": True, "head_kind": "first_embedding"}),
+        ("typical", VERSION_2_OPTIONS),
+        ("random", VERSION_2_OPTIONS),
+        ("extreme", VERSION_2_OPTIONS | {"head_kind": "first_embedding"}),
         ("minimum", {"layer_count": 1, "channel_count": 1024, "hidden_channel_count": 4096}),
     ],
 )
@@ -73,10 +75,10 @@ def test_arithmetic_of_version_1_never_changes():
 
 
 def test_arithmetic_of_version_2_never_changes():
-    model = generate_encoder("typical", has_position_bias=True)
+    model = generate_encoder("typical", **VERSION_2_OPTIONS)
     outputs = run_segments(ReferenceEngine(model), TEXTS)
     assert model.manifest.arithmetic_version == 2
-    assert sha256(b"".join(map(b"".join, outputs))).hexdigest()[:16] == "e181cba097f9b820"
+    assert sha256(b"".join(map(b"".join, outputs))).hexdigest()[:16] == "c5cf701c59bb4f15"
 
 
 def test_attention_of_version_2_keeps_the_probabilities_that_round_to_zero():

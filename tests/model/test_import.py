@@ -73,6 +73,13 @@ def test_spans_equal_those_of_transformers(tmp_path):
     ]
 
 
+@pytest.mark.parametrize("hidden_width", [500, 600], ids=["padded group", "group and remainder"])
+def test_rotation_of_hidden_values_keeps_the_embedding(tmp_path, hidden_width):
+    directory = write_checkpoint(tmp_path, hidden_width=hidden_width)
+    model, (agreement,) = import_checkpoint(directory, [TEXT], has_windows=True)
+    assert model.manifest.arithmetic_version == 2 and agreement > 0.999
+
+
 def test_token_labels_of_another_scheme_are_refused(tmp_path):
     write_checkpoint(tmp_path, labels=("O", "S-ORG"), task="ForTokenClassification")
     run_command(f"model import {tmp_path} --output {tmp_path}/m", expected_error="S-ORG")

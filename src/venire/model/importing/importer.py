@@ -69,7 +69,7 @@ def import_checkpoint(
     if token_count > embedding_count:
         raise CheckpointError(f"the tokenizer has {token_count=}, but the model {embedding_count=}")
     checkpoint = checkpoint._replace(word_count=token_count)
-    tokenizer = create_tokenizer(tables)
+    description, tokenizer = Description(config, tables), create_tokenizer(tables)
     query = QUERY if head.output_kind in ("answer", "ranking") else None
 
     def split_text(text: str) -> Windows:
@@ -91,8 +91,8 @@ def import_checkpoint(
     # With one thread the rounding of sums, and thus the model ID, is independent of the core count.
     with threadpool_limits(1):
         model = build_encoder_model(
-            Description(config, tables),
-            Quantizer(checkpoint).quantize_model(sequences),
+            description,
+            Quantizer(checkpoint, description.arithmetic_version).quantize_model(sequences),
             head.labels,
             output_kind=head.output_kind,
             min_confidence_percent=min_confidence_percent,

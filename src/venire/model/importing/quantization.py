@@ -17,6 +17,7 @@ from venire.model.transformer.architecture import (
     MAX_FRACTION,
     PRODUCT_SHIFT,
 )
+from venire.model.transformer.arithmetic import rotate_values
 from venire.model.transformer.weights import describe_encoder_tensors
 from venire.model.transformer.windows import TokenSequence
 from venire.protocol.output import LOGIT_FRACTION_BITS
@@ -45,7 +46,8 @@ class Encoding(NamedTuple):
 
 
 class Quantizer:
-    def __init__(self, checkpoint: Checkpoint) -> None:
+    def __init__(self, checkpoint: Checkpoint, arithmetic_version: int) -> None:
+        self._rotates_hidden_values = arithmetic_version > 1
         self._checkpoint = checkpoint
         self._config = checkpoint.config
         self._formats = describe_encoder_tensors(self._config, checkpoint.word_count)
@@ -130,7 +132,7 @@ class Quantizer:
         return Encoding(steps, centers)
 
     def _quantize_hidden(self, index: int, expand: Affine) -> Encoding:
-        values = self._take_values(f"{index}.inner")
+        values = np.abs(self._rotate_hidden(self._take_values(f"{index}.inner")))
         min_step = max(
             min(values.max() / TARGET_VALUE, MAX_HIDDEN_STEP),
             values.max() / constants.MAX_VALUE,
@@ -141,6 +143,11 @@ class Quantizer:
         self._store_linear(f"{index}.expand", expand, step)
         self._store_tensor(f"{index}.gelu_shift", np.array([shift]))
         return Encoding(np.full(len(expand.bias), step), np.zeros(len(expand.bias)))
+
+    def _rotate_hidden(self, values: Tensor) -> Tensor:
+        """Pad each row of `values`, and transform it as the model does its hidden values."""
+        padded = np.pad(values, ((0, 0), (0, -values.shape[1] % constants.WIDTH_MULTIPLE)))
+        return rotate_values(padded, (-np.inf, np.inf)) if self._rotates_hidden_values else padded
 
     def _quantize_attention(self, index: int, expand: Affine) -> Encoding:
         config, values = self._config, self._take_values(f"{index}.expanded")
@@ -179,13 +186,20 @@ class Quantizer:
         return padded.reshape(*values.shape[:-1], -1)
 
     def _quantize_projection(self, index: int, project: Affine, state: Encoding) -> None:
+        if index % 2:
+            # The transform is its own inverse, except for a factor in the channels that it mixes.
+            rotated = self._rotate_hidden(project.weights.T)
+            factors = self._rotate_hidden(self._rotate_hidden(np.ones((1, rotated.shape[1]))))
+            project = Affine((rotated / factors).T, project.bias)
+        else:
+            project = Affine(self._pad_heads(project.weights.T).T, project.bias)
         step = max(
             self._take_values(f"{index}.length").max() / TARGET_LENGTH,
             _compute_min_steps(project).max(),
             state.steps.max() * 2**FRACTION_BITS / MAX_MULTIPLIER,
         )
-        weights = project.weights if index % 2 else self._pad_heads(project.weights.T).T
-        self._store_linear(f"{index}.project", Affine(weights, project.bias + state.centers), step)
+        bias = project.bias + state.centers
+        self._store_linear(f"{index}.project", Affine(project.weights, bias), step)
         self._store_tensor(f"{index}.residual_gains", state.steps / step * 2**FRACTION_BITS)
 
     def _quantize_head(self, state: Encoding) -> None:

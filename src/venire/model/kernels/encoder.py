@@ -59,7 +59,9 @@ BLOCK_TABLE: Final = types.Array(types.int64, 2, "C")
 def compile_encoder_kernel(backend: type[Backend], version: int) -> Callable[..., None]:
     add_position_bias = define_subroutine(quantization.add_position_bias, backend)
     add_residuals = define_subroutine(states.add_residuals, backend)
-    apply_gelu = define_subroutine(quantization.apply_gelu, backend)
+    apply_gelu = define_subroutine(
+        quantization.apply_gelu if version == 1 else quantization.apply_rotated_gelu, backend
+    )
     apply_softmax = define_subroutine(
         quantization.apply_softmax if version == 1 else quantization.apply_exact_softmax, backend
     )

@@ -18,6 +18,7 @@ from venire.model.kernels.vectors import (
     SHORT_LANE_COUNT,
     SHORT_VECTOR,
     VECTOR,
+    VECTOR_SIZE_BYTES,
     WORD_SIZE_BYTES,
 )
 from venire.model.transformer import architecture as constants
@@ -47,23 +48,34 @@ def quantize_scaled_rows(backend: Backend, gains: ir.Value, *arguments: ir.Value
 
 
 def apply_gelu(backend: Backend, shift: ir.Value, *arguments: ir.Value) -> None:
-    builder = backend.builder
-    shifts = backend.broadcast_value(builder.trunc(shift, INT16))
-    limits = builder.lshr(SHORT_VECTOR(MAX_FRACTION), shifts)
+    _emit_quantization(backend, Rows(*arguments), _create_gelu(backend, shift))
 
-    def transform_vector(vector: ir.Value, index: ir.Value) -> ir.Value:
-        magnitudes = backend.call_generic("smin", backend.compute_magnitude(vector), limits)
-        tails = _evaluate_power(
-            backend,
-            builder.shl(magnitudes, shifts),
-            constants.GELU_COEFFICIENTS,
-            constants.GELU_SQUARING_COUNT,
-        )
-        return builder.sub(
-            backend.call_generic("smax", vector, 0), backend.multiply_fractions(magnitudes, tails)
-        )
 
-    _emit_quantization(backend, Rows(*arguments), transform_vector)
+def apply_rotated_gelu(backend: Backend, shift: ir.Value, *arguments: ir.Value) -> None:
+    builder, rows, size = backend.builder, Rows(*arguments), constants.ROTATION_SIZE
+    transform_vector = _create_gelu(backend, shift)
+    with backend.emit_loop(rows.row_count) as row_index:
+        row = backend.select_row(rows.values, row_index, rows.stride, 2)
+        with backend.emit_loop(backend.count_groups(rows.width, SHORT_LANE_COUNT)) as index:
+            vector = transform_vector(backend.load_vector(row, index, SHORT_VECTOR), index)
+            backend.store_vector(vector, row, index)
+        with backend.emit_loop(builder.udiv(rows.width, INT64(size * SHORT_LANE_COUNT))) as index:
+            group = backend.offset_pointer(row, index, size * VECTOR_SIZE_BYTES)
+            vectors = [backend.load_vector(group, item, SHORT_VECTOR) for item in range(size)]
+            for bit in (1 << bit_index for bit_index in range(size.bit_length() - 1)):
+                vectors = [
+                    backend.call_generic(
+                        "ssub.sat" if item & bit else "sadd.sat",
+                        vectors[item & ~bit],
+                        vectors[item | bit],
+                    )
+                    for item in range(size)
+                ]
+            for item, vector in enumerate(vectors):
+                backend.store_vector(
+                    backend.clamp_vector(vector, -MAX_VALUE, MAX_VALUE), group, item
+                )
+    _emit_quantization(backend, rows, None)
 
 
 def add_position_bias(
@@ -282,6 +294,26 @@ def _compute_scale(backend: Backend, half_range: ir.Value) -> tuple[ir.Value, ir
     )
     reciprocal = backend.builder.udiv(INT32(constants.RECIPROCAL_NUMERATOR), divisor)
     return reciprocal, backend.divide_rounded(constants.SCALE_NUMERATOR, reciprocal)
+
+
+def _create_gelu(backend: Backend, shift: ir.Value) -> Callable[..., ir.Value]:
+    builder = backend.builder
+    shifts = backend.broadcast_value(builder.trunc(shift, INT16))
+    limits = builder.lshr(SHORT_VECTOR(MAX_FRACTION), shifts)
+
+    def transform_vector(vector: ir.Value, index: ir.Value) -> ir.Value:
+        magnitudes = backend.call_generic("smin", backend.compute_magnitude(vector), limits)
+        tails = _evaluate_power(
+            backend,
+            builder.shl(magnitudes, shifts),
+            constants.GELU_COEFFICIENTS,
+            constants.GELU_SQUARING_COUNT,
+        )
+        return builder.sub(
+            backend.call_generic("smax", vector, 0), backend.multiply_fractions(magnitudes, tails)
+        )
+
+    return transform_vector
 
 
 def _add_pairs(backend: Backend, vector: ir.Value) -> ir.Value:

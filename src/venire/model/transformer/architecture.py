@@ -14,7 +14,7 @@ from venire.protocol.limits import MAX_LABEL_COUNT, SEGMENT_COUNT
 from venire.protocol.manifest import CONTROL_TOKEN_COUNT
 
 # A model states version 2 only if its description sets a field that version 1 lacks. Version 2 also
-# has a more accurate attention.
+# has a more accurate attention, and rotates the hidden values.
 ARITHMETIC_VERSIONS: Final = (1, 2)
 ARCHITECTURE: Final = "bert-encoder"
 
@@ -79,6 +79,8 @@ GELU_COEFFICIENTS: Final = (26_229, -27_773, -22_428, 27_606)
 GELU_SQUARING_COUNT: Final = 2
 # A block's `gelu_shift` is this less the fractional bits of its GELU.
 MAX_GELU_SHIFT: Final = FRACTION_BITS - 2
+# The Hadamard transform of the hidden values mixes this many, which are WIDTH_MULTIPLE apart.
+ROTATION_SIZE: Final = 16
 
 WORD_MULTIPLIER_BITS: Final = 8
 DENSE_SHIFT: Final = 20

@@ -99,6 +99,22 @@ def apply_gelu(values: Tensor, shift: int) -> Tensor:
     return np.asarray(values.clip(min=0) - multiply_fractions(magnitudes, tails))
 
 
+def rotate_values(values: Tensor, bounds: tuple[float, float]) -> Tensor:
+    """Apply the unscaled Hadamard transform to each whole group of a row, clipped at each step.
+
+    It spreads a large value, which would otherwise take all levels of its row, over its group.
+    """
+    result, lane_count = values.copy(), constants.WIDTH_MULTIPLE
+    rotated = result[
+        :, : values.shape[1] - values.shape[1] % (constants.ROTATION_SIZE * lane_count)
+    ]
+    for bit_index in range(constants.ROTATION_SIZE.bit_length() - 1):
+        pairs = rotated.reshape(-1, 2, lane_count << bit_index)
+        sums = np.stack([pairs[:, 0] + pairs[:, 1], pairs[:, 0] - pairs[:, 1]], axis=1)
+        rotated[:] = sums.clip(*bounds).reshape(rotated.shape)
+    return result
+
+
 def apply_softmax(scores: Tensor, version: int) -> tuple[Tensor, Tensor]:
     """Return the probabilities as levels, and the scales [row, 1].
 
@@ -150,6 +166,8 @@ def run_block(weights: EncoderWeights, index: int, state: Tensor) -> Tensor:
     expanded = saturate_values(apply_linear(weights, f"{index}.expand", state))
     if index % 2:
         inner = apply_gelu(expanded, tensors[f"{index}.gelu_shift"].item())
+        if weights.arithmetic_version > 1:
+            inner = saturate_values(rotate_values(inner, (-(2**15), 2**15 - 1)))
     else:
         inner = apply_attention(weights, index, expanded)
     updates = saturate_values(
