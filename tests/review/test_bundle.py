@@ -91,6 +91,28 @@ def test_review_id_follows_specification():
     assert bundle["replies"][2]["request_id"] == f"review:{digest.hexdigest()}:2:"
 
 
+def test_version_5_review_id_follows_specification():
+    def encode_fields(values):
+        return b"".join(len(item).to_bytes(4) + item for item in map(encode_value, values))
+
+    def encode_value(value):
+        if isinstance(value, dict | list):
+            return encode_fields(value.values() if isinstance(value, dict) else value)
+        if isinstance(value, int):
+            return value.to_bytes(8)
+        return value.encode() if isinstance(value, str) else value
+
+    bundle = json.loads((V5_DIRECTORY / "bundle.json").read_bytes())
+    name, file_hash, encoding = bundle["document"].values()
+    nonce, model_id, file_hash = map(
+        base64.b64decode, (bundle["nonce"], bundle["model_id"], file_hash)
+    )
+    fields = ["venire/1/review-5", nonce, model_id, name, file_hash, encoding, bundle["reading"]]
+    digest = hashlib.sha256(encode_fields([*fields, *bundle["clauses"]]))
+    assert bundle["replies"][0]["request_id"] == f"review:{digest.hexdigest()}:0:"
+    verify_document(read_bundle(V5_DIRECTORY / "bundle.json"), V5_DIRECTORY / "contract.txt")
+
+
 @pytest.mark.parametrize("content", [b"", b"\xff", b"[]", b'{"replies":' + b"[" * 100_000], ids=len)
 def test_malformed_file_fails_format_step(content, tmp_path):
     (tmp_path / "bundle.json").write_bytes(content)

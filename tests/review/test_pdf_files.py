@@ -413,7 +413,9 @@ LAYER = b"<</Type/OCG/Name(Draft)>>"
         (b"", b"<</Type/OCMD/VE[/And 8 0 R[/Not 9 0 R]]>>", True),
     ],
 )
-def test_default_view_decides_whether_layer_is_read(carrier, configuration, condition, is_hidden):
+def test_default_view_decides_whether_layer_is_read(
+    carrier, configuration, condition, is_hidden, recorder
+):
     text = b"BT /F 12 Tf 72 600 Td (Tax too.) Tj ET "
     operations = {
         "marked_text": b"/OC /L BDC %s EMC" % text,
@@ -434,6 +436,7 @@ def test_default_view_decides_whether_layer_is_read(carrier, configuration, cond
         "Fees apply.",
         "[Not reviewed: a hidden layer.]" if is_hidden else "Tax too.",
     ]
+    assert recorder.list_omissions() == [("hidden", 2, "")] * is_hidden
 
 
 def test_dynamic_form_is_rejected():

@@ -119,6 +119,7 @@ def test_csv_has_row_for_each_clause(findings):
     rows = list(csv.DictReader(io.StringIO(render_csv(findings).decode("utf-8-sig"))))
     assert [row["text"] for row in rows] == [*CLAUSES[:3], "'" + CLAUSES[3], CLAUSES[4]]
     assert [row["category"] for row in rows[:2]] == ["no category", "governing_law"]
+    assert (rows[4]["category"], rows[4]["confidence"]) == ("not reviewed", "")
     assert rows[1]["section"] == "§ 3.10"
 
 

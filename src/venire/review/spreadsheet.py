@@ -11,6 +11,7 @@ import msgspec
 from venire.model.datasets import NO_CATEGORY
 from venire.review.bundle import Bundle
 from venire.review.findings import Finding
+from venire.review.omissions import is_omission_notice
 
 _COLUMNS: Final = (
     "clause",
@@ -33,6 +34,8 @@ def escape_cell(text: str) -> str:
 
 def _get_result(finding: Finding) -> tuple[str, str | None, float | None]:
     """Return the columns `category`, `closest_category` and `confidence`."""
+    if is_omission_notice(finding.clause.text):
+        return "not reviewed", None, None
     if finding.closest_label is None:
         return "unread", None, None
     if not finding.is_proven:

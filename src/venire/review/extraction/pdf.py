@@ -11,7 +11,7 @@ from venire.review.extraction.pagination import Page, is_inside_sentence, separa
 from venire.review.extraction.pdf_footnotes import has_interrupting_footnote
 from venire.review.extraction.pdf_images import render_regions
 from venire.review.extraction.pdf_margins import find_page_labels
-from venire.review.extraction.pdf_page import PageContent, read_page
+from venire.review.extraction.pdf_page import PageContent, count_glyphs, read_page
 from venire.review.extraction.pdf_streams import (
     disable_standard_font_mappings,
     has_damaged_stream,
@@ -19,7 +19,7 @@ from venire.review.extraction.pdf_streams import (
     save_uniform_copy,
 )
 from venire.review.extraction.pdf_tables import Tables
-from venire.review.extraction.provenance import Extraction, GuessedRegion
+from venire.review.extraction.provenance import Extraction, GuessedRegion, OmittedText
 from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.wrapping import unwrap_lines
 from venire.review.limits import check_character_count, check_page_count
@@ -121,11 +121,22 @@ def _read_file(content: bytes) -> tuple[bytes, list[PageContent], list[str]]:
 
             if marked_copy := mark_hidden_layers(repaired_copy):
                 notices.append(format_omission_notice("a hidden layer"))
-                repaired_copy = marked_copy
+                return marked_copy, _read_visible_layers(marked_copy, repaired_copy), notices
         if repaired_copy == uniform_copy:
             return content, _read_pages(document), notices
     with pypdfium2.PdfDocument(repaired_copy) as document:
         return repaired_copy, _read_pages(document), notices
+
+
+def _read_visible_layers(marked_copy: bytes, content: bytes) -> list[PageContent]:
+    """Read `marked_copy`, with an omission on each page where `content` has more text."""
+    with pypdfium2.PdfDocument(marked_copy) as document:
+        contents = _read_pages(document)
+    with pypdfium2.PdfDocument(content) as document:
+        for index, item in enumerate(contents):
+            if count_glyphs(document, index) > item.glyph_count:
+                item.source_lines[-1].omissions += (OmittedText("hidden", 0),)
+    return contents
 
 
 def _check_document(document: pypdfium2.PdfDocument) -> None:

@@ -57,6 +57,7 @@ _EMBEDDED_CONTENT: Final = {
 class PageContent(NamedTuple):
     source_lines: list[SourceLine]
     lines: Page
+    glyph_count: int
     hidden_bounds: list[Bounds]
     margin_lines: list[str]
     footnote_lines: list[str]
@@ -149,6 +150,7 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
     return PageContent(
         source_lines,
         text_lines,
+        len(_find_indices(stored_lines)),
         hidden_bounds,
         margin_lines=[
             format_line(line) for line in arranged_lines if is_in_margin(line, page_bounds)
@@ -161,6 +163,14 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         has_line_numbers=bool(line_number_indices),
         has_uncertain_numbers=has_uncertain_numbers,
     )
+
+
+def count_glyphs(document: pypdfium2.PdfDocument, page_index: int) -> int:
+    """Count the glyphs of a page and its annotations, on every layer."""
+    with closing(document[page_index]) as page:
+        raw.FPDFPage_Flatten(page, raw.FLAT_NORMALDISPLAY)
+    with closing(document[page_index]) as page:
+        return len(_find_indices(read_lines(page.get_textpage(), set())))
 
 
 def _find_indices(lines: list[Line]) -> set[int]:
