@@ -67,17 +67,17 @@ def run_file_job(
     progress: ProgressListener,
 ) -> JobSummary:
     """Append the replies that `output_path` lacks, and then put it in the order of the records."""
-    directory = output_path.resolve().parent
-    create_directory(directory)
+    output = OutputFile(output_path)
+    create_directory(directory := output.path.parent)
     with ExitStack() as stack:
         try:
-            stack.enter_context(lock_output(output_path.resolve(), is_blocking=False))
+            stack.enter_context(lock_output(output.path, is_blocking=False))
         except BlockingIOError:
             raise ForeignOutputError(f"another process is writing {output_path}") from None
         index = stack.enter_context(closing(JobIndex()))
         spool = stack.enter_context(closing(RecordSpool(directory)))
         options = BulkOptions(deadline_ms, model, DEFAULT_RESUBMISSION_COUNT)
-        job = _FileJob(client, OutputFile(output_path), index, spool, options, progress)
+        job = _FileJob(client, output, index, spool, options, progress)
         try:
             return job.run(input_path, input_options)
         except sqlite3.OperationalError as error:

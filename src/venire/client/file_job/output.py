@@ -42,7 +42,7 @@ class OutputFile:
         self.name = str(path)
         self.is_compressed = path.suffix.lower() == ".zst"
         self.path = path.resolve()
-        if self.path.exists() and not self.path.is_file():
+        if path.exists() and not path.is_file():
             raise ForeignOutputError(f"{path} is not a regular file")
         self._version = self._read_version()
         self._unsynced_size_bytes = 0

@@ -16,7 +16,6 @@ from venire.gateway.frontend.models import UnknownModelError
 from venire.gateway.frontend.replies import build_reply
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, InvalidRequestError, Submission
 from venire.protocol.certificate import Reply
-from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.inputs import ModelInput
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 from venire.protocol.policy import DEFAULT_MODEL_ALIAS
@@ -259,7 +258,7 @@ class RequestClient:
                 elif len(value.model) > _MAX_MODEL_NAME_LENGTH or not value.model.isascii():
                     raise
                 else:
-                    read = replace(read, model_id=ZERO_HASH, model_name=value.model)
+                    read = replace(read, model_name=value.model)
             rejection = error.with_traceback(None)
             return _Item(index, value.request_id, model_input, read, timeout_ms, rejection)
         named_model_id = model_id if models.is_explicit(value.model) else None
