@@ -21,7 +21,7 @@ Each gateway read its own tenants file. A key revoked at one still worked at the
 | Divide the limit by the gateway count | A client of one gateway gets a third of its limit. |
 | Gossip the counts | Every gateway can spend the whole burst before the first report arrives, which is the reported fault. |
 | One owner gateway per tenant | Needs a second agreement on who is alive. |
-| **Leases by compare-and-set in the log** | Chosen. It is exact up to the 5% held in advance, and works whenever requests can be bound. |
+| Leases by compare-and-set in the log | Chosen, and replaced: see [rate limits](rate-limits.md). It is exact up to the 5% held in advance, and works whenever requests can be bound. |
 
 A lease has a minimum size, so a tenant causes about 40 successful appends a minute per gateway at most.
 Only the chosen options were built.

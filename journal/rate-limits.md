@@ -1,0 +1,63 @@
+# Rate limits for many tenants
+
+## Problem
+
+Gateways leased each tenant's tokens by compare-and-set on one shared record per tenant
+([the first design](shared-tenants.md)). Every lease was a log entry and a signed round. All gateways together kept
+5% of a limit in advance, which is one token per gateway at 100 a minute. So 1,000 such tenants, each sending 30 a minute,
+cost about a round per request, and 44% of the peak was certified. Tenants without limits suffered too.
+
+Three things had to hold at once:
+
+1. A tenant far below its limit never waits.
+2. A gateway appends at most one entry per interval, whatever the number of tenants.
+3. A burst over all gateways keeps to the limit, also through crashes and partitions, and one gateway can get all of it.
+
+## Options
+
+Only the first and the last were built. The other figures are arithmetic.
+
+| Option | Why not |
+| --- | --- |
+| A lease per tenant | Measured above. |
+| The same leases, batched in one entry per interval | Meets 2, but not 1. With 13 gateways and a limit of 100, the 5% reserve is no token, so every request waits for an interval and a round. A larger reserve adds to the burst, because the bucket refills while it is held. |
+| One record for all tenants and gateways, by compare-and-set | Exact and simplest. Only one write succeeds per round trip, and a distant gateway loses every race while a near one writes. |
+| Derive the buckets from the billing data of `Accept` entries | No entry at all, but a waiting request is bound only with its `Settle`. Every gateway could admit a whole bucket first, and light gateways see no other gateway's entries. |
+| Each gateway spends 1/G of the tokens that it sees | My first guess, and wrong: a gateway that publishes repeatedly drains the bucket, while G − 1 others still spend from an old view. |
+| A fixed 1/G of the bucket and the rate | A client of one gateway gets a third of its limit. |
+| **Holds, announced in one record per gateway** | Chosen. |
+
+## The design
+
+It is Dekker's pattern, with the log as the memory barrier. A gateway writes how much it may spend, waits for its own write,
+and then reads what the others have written. The later writer always sees the earlier one, so writes never conflict, and
+no gateway needs to know who is alive.
+
+- **The default hold is a rule, not a row.** One number covers every tenant, including one that has sent nothing yet.
+- **A hold counts against the bucket's capacity,** not its refill. A dead gateway thus shortens a burst, and does not lower the rate.
+- **Amounts are refill times in integer microseconds.** A changed limit needs no conversion, and claims that fill a bucket exactly
+  do not block each other by rounding.
+- **The buckets are a pure function of the latest records.** Each record has its writer's view of all debts, and the versions
+  that this view includes. A gateway has one write in flight, so the best-informed record lacks at most one record of each gateway.
+  A restart and a light gateway's change of source therefore need no special case.
+- **Conflicting claims go by age.** Priority by name would starve one gateway's clients under a flood. Priority by the record's
+  time fails too: a rewrite for another tenant reverses it, and both gateways then give way.
+- **Holds expire after 10 s and count as spent.** Forgiving them would let a tenant spend a bucket, lose the gateway, and spend another.
+
+I missed one thing, which an existing test found on reading it. Records copy each other's debts, so a hostile gateway's false record
+would outlast its retirement. A record that includes an unlisted gateway is therefore no base for the others.
+
+## Results
+
+With real processes on 8 overloaded cores, the 1,000 tenants cost 0.03 rounds per request with limits and 0.06 without (one run).
+
+In the simulator (`tests/gateway/test_rate_limits.py`), 300 tenants cost each gateway 3 entries in 9 s, and none of 900 requests waited.
+In 40 seeds of 30 s with crashes, pauses, partitions and log faults on 5 gateways, no burst exceeded 121 at a limit of 120. The test allows that one token for the gateways' estimates of log time.
+
+## Costs
+
+- While any tenant has a limit, each gateway appends an entry every 3 s, even when idle.
+- The number of entries is constant, but their size is not: about 25 bytes for each tenant whose bucket is not full.
+- A request beyond the hold waits for up to two intervals of 0.2 s and their rounds. A lease took one round.
+- A crash costs every tenant a tenth of a minute's requests.
+- During a rolling upgrade from 0.4.0, the gateways of each release apply the limit separately.
