@@ -168,3 +168,34 @@ cache for each request, and the probe shows that the prefetch now hides that. Th
 The long division equals the float one, so the kernel stays integer-only.
 
 With AVX2 the kernel is bound by its instruction count, about 51,000 vector operations per layer on three ports, and nothing here changed that.
+
+## Checking the inputs instead of ordering the weights
+
+On a 32-core machine with only AVX2, the changes so far [gained nothing](node-cost.md#with-all-cores-busy), and the kernel was most of a node's time.
+The greedy schedule bounded a run for *any* input, which allowed the expand matrix only runs of 2, each row with an offset to load. Real inputs are far smaller.
+This is the Cauchy-Schwarz bound of a lane's sum, as a share of the int16 range, over 48 layers of 408 texts:
+
+| Rows in a run | 4 | 6 | 8 | 12 | 24 |
+| --- | --- | --- | --- | --- | --- |
+| Median; maximum | 0.51; 0.87 | 0.67; 1.07 | 0.78; 1.21 | 1.02; 1.38 | 1.67; 2.17 |
+
+So the kernel now checks each layer's inputs, for about 600 instructions. If they are within the bound, it sums runs of 6. Otherwise it multiplies one byte at a time, from the same
+weights, which is exact for any input. The weights carry the offset of 128 instead of the inputs, so a pair cannot saturate while its inputs sum to at most 128, and the offset's
+contribution is the same for every output. The project matrix has 7-bit inputs, which the schedule ignored: runs of 16 hold for any input. The token matrix fits as a whole. No row is
+reordered or split, so the schedule and its 0.3 s at start-up are gone, and a segment has 307 kB instead of 394.
+
+| Compiled for Haswell, on Ice Lake, alternating | Ratio to the schedule |
+| --- | --- |
+| Runs of 8, emitted accumulator by accumulator: LLVM spills | 1.12 |
+| Emitted row by row | 1.00 |
+| That, with a memory barrier after each row | 1.16 |
+| That, with an empty assembly statement on each sum instead | 0.97 to 1.01 |
+| The same on 320 texts instead of 32 | 0.89 |
+| **Runs of 6, on 320 texts** | **0.88** |
+| Probes: the check always passes (wrong output); always fails | 0.85; 1.94 |
+
+The first 32 texts misled: 10% of their layers failed the check at runs of 8, against 2% on 632 texts. At runs of 6, 0.04% exceed the bound and at most 1.5% the pair's limit.
+A text that is built to fail every layer takes twice as long as before, on AVX2 only.
+
+Against the kernel of 0.4.0, on 320 texts, the final one has a ratio of 0.86 with AVX2 and 0.82 with VNNI. The VNNI ratio was 0.89 in runs
+where the core's sibling thread was probably busier.

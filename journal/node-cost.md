@@ -134,3 +134,16 @@ one join: 6.0 µs, or 0.6 µs less per execution.
 **What stands in the way.** At 128 requests, the compiled kernels are 65% of a node's time, and the model's runs at
 [nine tenths of its dot products' rate](engine.md#prefetching-into-the-first-level). The interpreter is 12%, signing 7%, copies 5%, Zstandard 4%, Linux 3% and TLS 2%.
 A task makes 127 Python calls, none of which stands out, and its fixed cost of about 1 ms here is nearly half BLS.
+
+## With all cores busy
+
+Eight copies of `benchmarks.node --nodes 200` ran at once on an otherwise idle 32-core EPYC with only AVX2, alternating 718f967 and afd5dc2a. That commit has the
+backlog, one buffer and the input root, but not the [new AVX2 kernel](engine.md#checking-the-inputs-instead-of-ordering-the-weights).
+
+| µs per task, median of the copies; three runs | 718f967 | afd5dc2a |
+| --- | --- | --- |
+| 128 requests | 11,759; 11,560; 11,555 | 9,452; 10,472; 10,843 |
+| 128 requests at a lower rate, compiled for Haswell | 11,151; 10,705; 11,176 | 11,599; 11,866; 12,178 |
+| 16 requests | 1,813; 1,624; 1,690 | 1,855; 1,764; 2,035 |
+
+The relay, whose work did not change, moved by as much in the same runs, so this shows no gain there, and perhaps a loss of a few percent for small tasks: the backlog's cost.

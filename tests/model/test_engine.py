@@ -17,15 +17,17 @@ from venire.model.architecture import (
     CHANNEL_COUNT,
     NORMALIZATION_EPSILON,
     NORMALIZATION_NUMERATOR,
+    TOKEN_COUNT,
 )
 from venire.model.engine import Engine
 from venire.model.features import extract_buckets
-from venire.model.kernels.backends import BACKENDS, list_supported_backends
+from venire.model.kernels.backends import BACKENDS, Avx2Backend, list_supported_backends
 from venire.model.kernels.compiler import OUTPUT_BUFFER, compile_kernel, define_intrinsic
 from venire.model.kernels.target import resolve_features
 from venire.model.kernels.vectors import VECTOR_SIZE_BYTES, VectorBuilder
 from venire.model.known_answers import KnownAnswerError, check_known_answers
 from venire.model.reference import ReferenceEngine
+from venire.model.weights import build_model
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
 
 TEXTS = list(CLAUSES.values())
@@ -45,6 +47,31 @@ def test_backend_matches_reference_on_extreme_values(backend, weight_pattern):
         inputs = activations if segment_index else texts
         expected = reference.run_segment(segment_index, inputs)
         assert engine.run_segment(segment_index, inputs) == expected
+
+
+@pytest.mark.skipif(Avx2Backend not in list_supported_backends(), reason="needs AVX2")
+@pytest.mark.parametrize(
+    ("token_weight", "expand_weight", "project_weight"),
+    [(16, 127, 8), (0, -128, -9), (17, 0, 0), (0, 40, -4)],
+)
+def test_int16_sums_are_exact_on_both_sides_of_their_bounds(
+    token_weight, expand_weight, project_weight
+):
+    """Equal weights and equal inputs attain the bounds of `byte_runs`."""
+    weights = generate_model("small").weights
+    weights = weights._replace(
+        token_weights=np.full_like(weights.token_weights, token_weight),
+        expand_weights=np.full_like(weights.expand_weights, expand_weight),
+        project_weights=np.full_like(weights.project_weights, project_weight),
+    )
+    model = build_model(weights, ["first", "second", "third"])
+    activations = [
+        bytes([value] * channel_count * TOKEN_COUNT).ljust(ACTIVATION_SIZE_BYTES, b"\0")
+        for channel_count in (1, 2, 24, CHANNEL_COUNT)
+        for value in range(256)
+    ]
+    expected = ReferenceEngine(model).run_segment(1, activations)
+    assert Engine(model, Avx2Backend).run_segment(1, activations) == expected
 
 
 def test_vector_division_is_exact_for_every_norm():

@@ -8,12 +8,12 @@ from typing import Self
 from venire.model.architecture import ACTIVATION_SIZE_BYTES, EARLIER_ARITHMETIC_VERSION
 from venire.model.features import replace_typography
 from venire.model.interface import BaseEngine
-from venire.model.kernels.backends import Backend, list_supported_backends
+from venire.model.kernels.backends import Avx2Backend, Backend, list_supported_backends
+from venire.model.kernels.byte_runs import choose_run_lengths
 from venire.model.kernels.embedding import compile_embedding_kernel
 from venire.model.kernels.head import compile_head_kernel
 from venire.model.kernels.layers import compile_layer_kernel
 from venire.model.kernels.layout import (
-    choose_run_lengths,
     copy_to_huge_pages,
     pack_head,
     pack_segments,
@@ -79,7 +79,7 @@ def estimate_footprint(outline: Outline) -> Footprint:
 class TunedMixer:
     def __init__(self, weights: Weights, backend: type[Backend]) -> None:
         self._embed_text = compile_embedding_kernel()
-        run_lengths = choose_run_lengths(weights, backend)
+        run_lengths = choose_run_lengths(weights) if backend is Avx2Backend else None
         self._run_layers = compile_layer_kernel(backend, run_lengths)  # type: ignore[arg-type]
         self._run_head = compile_head_kernel()
 

@@ -3,9 +3,9 @@
 A 32-bit word packs `group_size` operands that are consecutive on the reduction axis.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
-from typing import ClassVar, Final
+from typing import ClassVar, Final, TypeAlias
 
 from llvmlite import ir
 
@@ -21,6 +21,10 @@ from venire.model.kernels.vectors import (
     WORD_SIZE_BYTES,
     VectorBuilder,
 )
+
+Vectors: TypeAlias = Sequence[ir.Value]
+# The two operands of each accumulator. Rows are emitted one by one, or registers would spill.
+Row: TypeAlias = tuple[Vectors, Vectors]
 
 
 class Backend(VectorBuilder):
@@ -64,6 +68,11 @@ class Backend(VectorBuilder):
         even = self.shuffle_lanes(products, products, range(0, 2 * LANE_COUNT, 2))
         odd = self.shuffle_lanes(products, products, range(1, 2 * LANE_COUNT, 2))
         return self.builder.add(total, self.builder.add(even, odd))
+
+    def accumulate_rows(self, totals: Vectors, rows: Iterable[Row]) -> Vectors:
+        for activations, weights in rows:
+            totals = list(map(self.accumulate_dot, totals, activations, weights))
+        return totals
 
     def narrow_levels(self, vector: ir.Value) -> ir.Value:
         """Convert int16 lanes to words of `group_size` operands."""
@@ -183,7 +192,7 @@ class Avx2Backend(Backend):
 
 
 class Avx2ByteBackend(Backend):
-    """Uses `vpmaddubsw` on the matrices of a mixer, which `byte_schedule` has made safe for it."""
+    """Uses `vpmaddubsw` on the matrices of a mixer, within the bounds of `byte_runs`."""
 
     group_size = 4
     tile_size = 4
@@ -197,6 +206,28 @@ class Avx2ByteBackend(Backend):
         multiply_registers = partial(self.call_intrinsic, "llvm.x86.avx2.pmadd.ub.sw", result_type)
         operands = self.cast_lanes(activations, INT8), self.cast_lanes(weights, INT8)
         return self.map_registers(multiply_registers, 32, *operands)
+
+    def accumulate_rows(self, totals: Vectors, rows: Iterable[Row]) -> Vectors:
+        return self.accumulate_sums(totals, self.sum_rows(rows))
+
+    def sum_rows(self, rows: Iterable[Row]) -> Vectors:
+        """Return the sums of the products of unsigned and signed bytes, modulo 2**16."""
+        sums: Vectors = []
+        for row in rows:
+            products = list(map(self.multiply_bytes, *row))
+            sums = list(map(self.builder.add, sums, products)) if sums else products
+            sums = [self.map_registers(self._pin_register, 16, vector) for vector in sums]
+        return sums
+
+    def _pin_register(self, vector: ir.Value) -> ir.Value:
+        """Emit no instruction, but keep LLVM from delaying additions and spilling their terms."""
+        function_type = ir.FunctionType(vector.type, [vector.type])
+        return self.builder.asm(function_type, "", "=x,0", [vector], side_effect=True)
+
+    def accumulate_sums(self, totals: Vectors, sums: Vectors) -> Vectors:
+        """Add both int16 lanes of each word of `sums` to its accumulator."""
+        ones, words = VECTOR(0x10001), [self.cast_lanes(vector, INT32) for vector in sums]
+        return Avx2Backend(self.builder).accumulate_rows(totals, [(words, [ones] * len(words))])
 
 
 class ByteDotProductBackend(Backend):

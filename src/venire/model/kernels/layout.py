@@ -3,27 +3,21 @@
 import mmap
 from contextlib import suppress
 from itertools import accumulate, pairwise
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from venire.model.architecture import CHANNEL_COUNT, TOKEN_COUNT
-from venire.model.kernels.backends import Avx2Backend, Avx2ByteBackend, Backend
-from venire.model.kernels.byte_schedule import choose_run_length, schedule_tiles
+from venire.model.kernels.backends import Avx2ByteBackend, Backend
+from venire.model.kernels.byte_runs import RunLengths, compute_input_limits
 from venire.model.kernels.vectors import WORD_SIZE_BYTES
+from venire.model.tensors import Tensor
 from venire.model.weights import Weights
 from venire.protocol.limits import SEGMENT_COUNT
 
 HUGE_PAGE_SIZE_BYTES: Final = 2 << 20
 HEAD_ROW_SIZE_BYTES: Final = CHANNEL_COUNT + WORD_SIZE_BYTES
-
-
-class RunLengths(NamedTuple):
-    """The `run_length` of `byte_schedule` for each matrix, or 0 if the back end needs none."""
-
-    expand: int
-    project: int
 
 
 def pack_tiles(
@@ -51,41 +45,41 @@ def pack_tiles(
     return tiles.reshape(layer_count, -1)
 
 
-def choose_run_lengths(weights: Weights, backend: type[Backend]) -> RunLengths:
-    if backend is not Avx2Backend:
-        return RunLengths(0, 0)
-    return RunLengths(*map(choose_run_length, (weights.expand_weights, weights.project_weights)))
-
-
 def pack_segments(
-    weights: Weights, backend: type[Backend], run_lengths: RunLengths
+    weights: Weights, backend: type[Backend], run_lengths: RunLengths | None
 ) -> list[memoryview]:
     """Return, for each segment, the tiles of its layers' token, expand and project matrices."""
-    channel_backend = Avx2ByteBackend if run_lengths.expand else backend
 
     def pack_layers(
-        name: str, group_size: int, tile_size: int, zero_point: int, run_length: int
+        matrices: Tensor, bias: Tensor, backend: type[Backend], tile_size: int, zero_point: int
     ) -> list[bytes]:
-        matrices, bias = getattr(weights, f"{name}_weights"), getattr(weights, f"{name}_bias")
         # The biases cancel the `zero_point` of the inputs.
         headers = bias[:, None] - zero_point * matrices.sum(axis=1, keepdims=True, dtype=np.int32)
         layers = pack_tiles(
             matrices,
             headers,
-            group_size=group_size,
+            group_size=backend.group_size,
             tile_size=tile_size,
-            weight_size_bytes=WORD_SIZE_BYTES // group_size,
+            weight_size_bytes=WORD_SIZE_BYTES // backend.group_size,
         )
-        if not run_length:
-            return [layer.tobytes() for layer in layers]
-        tiles = layers.reshape(-1, 1 + matrices.shape[1] // group_size, tile_size)
-        return _join_groups(schedule_tiles(tiles, run_length), len(layers))
+        return [layer.tobytes() for layer in layers]
 
-    tile_shape = channel_backend.group_size, channel_backend.tile_size
+    token_backend, limits = backend, [b""] * len(weights.expand_weights)
+    expand_weights, zero_point = weights.expand_weights, backend.zero_point
+    if run_lengths:
+        token_backend = Avx2ByteBackend if run_lengths.token else backend
+        # A row of 4 words keeps the later ones aligned.
+        limits = [8 * limit.tobytes() for limit in compute_input_limits(expand_weights)]
+        # These weights get the zero point, instead of their inputs.
+        backend, expand_weights, zero_point = Avx2ByteBackend, expand_weights ^ np.int8(-128), 0
+    token_zero_point, tile_size = token_backend.zero_point, backend.tile_size
     layers = zip(
-        pack_layers("token", backend.group_size, TOKEN_COUNT, backend.zero_point, 0),
-        pack_layers("expand", *tile_shape, channel_backend.zero_point, run_lengths.expand),
-        pack_layers("project", *tile_shape, 0, run_lengths.project),
+        pack_layers(
+            weights.token_weights, weights.token_bias, token_backend, TOKEN_COUNT, token_zero_point
+        ),
+        limits,
+        pack_layers(expand_weights, weights.expand_bias, backend, tile_size, zero_point),
+        pack_layers(weights.project_weights, weights.project_bias, backend, tile_size, 0),
         strict=True,
     )
     segments = _join_groups(list(map(b"".join, layers)), SEGMENT_COUNT)
