@@ -4,6 +4,7 @@ import asyncio
 import random
 import socket
 from collections import Counter, defaultdict
+from copy import copy
 from itertools import count
 from types import SimpleNamespace
 
@@ -60,15 +61,27 @@ class Network:
             has_ledger=True,
             tls=issue_tls_files(self._authority, directory, role="gateway", name=GATEWAY_NAME),
         )
+        self._addresses = {GATEWAY_NAME: self.config.node_listen_address}
 
     def start_gateway(self, **config_fields):
         vars(self.config).update(config_fields)
         gateway_end, relay_end = socket.socketpair()
         server_sockets = list(open_server_sockets(self.config.node_listen_address))
+        self._addresses[self.config.name] = self.config.node_listen_address
         self.start_sender(gateway_end)
-        self.tasks["relay"] = asyncio.create_task(
+        self.tasks[f"relay-{self.config.name}"] = asyncio.create_task(
             serve_relay(self.config, self.keys.network_id, server_sockets, relay_end)
         )
+
+    def start_second_gateway(self, name="gateway-1"):
+        """Return a network that shares this one's nodes, and tell them to dial it."""
+        other = copy(self)
+        other.links, other.replies = {}, {}
+        tls = issue_tls_files(self._authority, self.directory / name, role="gateway", name=name)
+        other.config = copy(self.config)
+        other.start_gateway(name=name, node_listen_address=allocate_address(), tls=tls)
+        self.send_directory(self.links.values())
+        return other
 
     def start_sender(self, relay_socket):
         self.sender = TaskSender(self.config, self.links, self._build_epoch(()))
@@ -91,8 +104,7 @@ class Network:
                 self.acknowledged_keys[message.task_id].add(link.join.public_key)
 
     def send_directory(self, links):
-        addresses = {GATEWAY_NAME: self.config.node_listen_address}
-        deliver_message(messages.Directory(self.model_ids, addresses), links)
+        deliver_message(messages.Directory(self.model_ids, self._addresses), links)
 
     def start_node(self, config, machine=None):
         node = ScriptedNode(config, machine)

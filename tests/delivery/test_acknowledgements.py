@@ -4,7 +4,8 @@ import pytest
 
 from tests.delivery.harness import list_keys, wait_until
 from venire.cluster.slow_machine import SlowMachine
-from venire.protocol.messages import Decline, FetchTask
+from venire.node.backlog import MAX_JOB_COUNT
+from venire.protocol.messages import Decline, FetchTask, Vote
 
 
 @pytest.mark.parametrize("cache_count", [0, 3])
@@ -57,3 +58,21 @@ async def test_first_estimate_reflects_a_slow_machine(network):
     network.sender.send_task(task, list_keys(nodes))
     await wait_until(lambda: replies)
     assert replies == [Decline(task.task_id, pytest.approx(100_000, abs=1))]
+
+
+async def test_flooding_gateway_does_not_delay_another(network):
+    network.start_gateway()
+    nodes = await network.add_nodes(1, machine=SlowMachine(segment_ms=100, slowdown=1))
+    other = network.start_second_gateway()
+    await other.wait_for_model(nodes, network.keys.model_id)
+    flood_replies = []
+    for _ in range(2 * MAX_JOB_COUNT):
+        task = network.build_task(request_count=16, text_size=10, deadline_ms=10**9)
+        network.replies[task.task_id] = flood_replies
+        network.sender.send_task(task, list_keys(nodes))
+    await wait_until(lambda: len(flood_replies) >= MAX_JOB_COUNT)
+    # The queued tasks take 400 s.
+    task = other.build_task(request_count=1, text_size=10, deadline_ms=60_000)
+    await other.run_task(nodes, task)
+    assert isinstance(other.replies[task.task_id][0], Vote)
+    assert sum(isinstance(reply, Vote) for reply in flood_replies) < MAX_JOB_COUNT / 8

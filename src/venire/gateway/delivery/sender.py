@@ -33,8 +33,8 @@ from venire.transport.rates import BYTES_PER_MBIT, TokenBucket
 
 # A smaller task fits one packet, as its reference would.
 _MIN_BLOB_SIZE_BYTES: Final = 1024
-# Inputs that are sent again later belong to a model for which compression costs little.
-_COMPRESSION_REUSE_TIME_S: Final = 2.0
+# Bounds the retained inputs. A batch that sends them again later is slow, and compresses again.
+_COMPRESSION_REUSE_TIME_S: Final = 1.0
 
 
 class Delivery(NamedTuple):
