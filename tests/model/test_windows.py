@@ -248,9 +248,10 @@ def test_encoding_of_inputs_is_unambiguous(text, query, truncate):
         (None, ModelInput("a", truncate=True), "neither query nor truncate"),
         ("answer", ModelInput("a"), "needs a query"),
         ("embedding", ModelInput("a", ""), "accepts no query"),
+        ("embedding", ModelInput(" " * MAX_INPUT_SIZE_BYTES + "a"), "above MAX_INPUT_SIZE_BYTES"),
     ],
 )
-def test_option_that_the_model_lacks_is_refused(kind, source, expected_error):
+def test_input_that_the_model_cannot_read_is_refused(kind, source, expected_error):
     engine = ReferenceEngine(generate_model(kind) if kind else generate_encoder("zero"))
     with pytest.raises(InvalidInputError, match=expected_error):
         engine.compute_outputs([source])

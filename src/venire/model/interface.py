@@ -8,7 +8,7 @@ from venire.errors import VenireError
 from venire.model.segments import Footprint
 from venire.model.weights import Model
 from venire.protocol.inputs import ModelInput
-from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.limits import MAX_INPUT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.output import Output, build_output
 from venire.protocol.packing import PackedBytes
 
@@ -58,7 +58,13 @@ class BaseEngine(ABC):
         inputs = [ModelInput(item) if isinstance(item, str) else item for item in texts]
         for error in filter(None, map(manifest.find_input_error, inputs)):
             raise InvalidInputError(error)
-        results = self._run_segments([item.encode() for item in inputs])
+        sources = [item.encode() for item in inputs]
+        if (
+            manifest.has_windows
+            and (size := max(map(len, sources), default=0)) > MAX_INPUT_SIZE_BYTES
+        ):
+            raise InvalidInputError(f"an input has {size} bytes, above {MAX_INPUT_SIZE_BYTES=}")
+        results = self._run_segments(sources)
         return [
             build_output(manifest, data, item.text)
             for data, item in zip(results, inputs, strict=True)

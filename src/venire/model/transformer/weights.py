@@ -24,7 +24,7 @@ from venire.protocol.encoding import Record, is_extended
 from venire.protocol.manifest import ModelProfile, OutputKind, PlainOutputKind
 
 LENGTH_SIZE_BYTES: Final = 4
-# XLM-R, with 250,002 tokens, needs 5.7 MB.
+# XLM-R, with 250,002 tokens, needs 6.1 MB.
 MAX_DESCRIPTION_SIZE_BYTES: Final = 8 << 20
 # A bound on the size of the tokenizer's Python objects, per byte of JSON.
 TOKENIZER_EXPANSION: Final = 48
