@@ -37,8 +37,9 @@ class Backend(VectorBuilder):
     tile_size: ClassVar[int] = 2
     # Added to signed activations for instructions that multiply unsigned by signed bytes.
     zero_point: ClassVar[int] = 0
-    # The tokens, and the vectors of output channels, in a register tile of an encoder's matrix.
+    # The tokens and the panels in a register tile of an encoder's matrix, and a panel's vectors.
     tile_row_count: ClassVar[int] = 2
+    tile_panel_count: ClassVar[int] = 1
     panel_vector_count: ClassVar[int] = 1
     # The int32 lanes of one register.
     register_lane_count: ClassVar[int]
@@ -284,7 +285,8 @@ class Avx512VnniBackend(ByteDotProductBackend):
     zero_point = 128
     intrinsic_name = "llvm.x86.avx512.vpdpbusd.512"
     register_lane_count = 16
-    tile_row_count = 8
+    tile_row_count = 6
+    tile_panel_count = 2
     panel_vector_count = 2
     fraction_intrinsic_name = "llvm.x86.avx512.pmul.hr.sw.512"
     pack_intrinsic_name = "llvm.x86.avx512.packsswb.512"

@@ -71,49 +71,67 @@ def multiply_to_int32(backend: Backend, *arguments: ir.Value) -> None:
 
 
 def _emit_product(backend: Backend, product: Product, output_type: ir.Type) -> None:
+    builder, width = backend.builder, backend.tile_panel_count
+    panel_count = backend.count_groups(
+        product.output_count, backend.panel_vector_count * LANE_COUNT
+    )
+    full_count = builder.udiv(panel_count, INT64(width))
+    with backend.emit_loop(full_count) as index:
+        _emit_panels(backend, product, output_type, builder.mul(index, INT64(width)), width)
+    if width > 1:
+        start = builder.mul(full_count, INT64(width))
+        with backend.emit_loop(builder.sub(panel_count, start)) as index:
+            _emit_panels(backend, product, output_type, builder.add(start, index), 1)
+
+
+def _emit_panels(
+    backend: Backend, product: Product, output_type: ir.Type, first_index: ir.Value, count: int
+) -> None:
+    """Multiply all rows by `count` consecutive panels."""
     builder, tile_row_count = backend.builder, INT64(backend.tile_row_count)
     full_count = builder.udiv(product.row_count, tile_row_count)
     full_row_count = builder.mul(full_count, tile_row_count)
     remainder = builder.sub(product.row_count, full_row_count)
     remainder_count = backend.count_groups(remainder, REMAINDER_ROW_COUNT)
-    # The tiles of a panel together prefetch the next one, at an even rate.
+    # The tiles of these panels together prefetch the next `count` panels, at an even rate.
     prefetch_stride = builder.udiv(
-        INT64(_count_group_bytes(backend)), builder.add(full_count, INT64(1))
+        INT64(count * _count_group_bytes(backend)), builder.add(full_count, INT64(1))
     )
     prefetch_stride = builder.add(prefetch_stride, INT64(2))
     group_count = backend.count_groups(product.input_count, backend.group_size)
-    panel_width = backend.panel_vector_count * LANE_COUNT
-    with backend.emit_loop(backend.count_groups(product.output_count, panel_width)) as panel_index:
-        column = builder.mul(panel_index, INT64(backend.panel_vector_count))
-        panel = _locate_panel(backend, product.matrix, group_count, panel_index)
-        cursor = backend.allocate_variable(_locate_group(backend, panel, group_count))
-        for start, tile_count, row_count in (
-            (INT64(0), full_count, backend.tile_row_count),
-            (full_row_count, remainder_count, REMAINDER_ROW_COUNT),
-        ):
-            with backend.emit_loop(tile_count) as tile_index:
-                first_row = builder.add(start, builder.mul(tile_index, INT64(row_count)))
-                tile = _Tile(backend, product, panel, first_row, row_count)
-                with backend.emit_loop(group_count) as group_index:
-                    address = backend.offset_pointer(builder.load(cursor), prefetch_stride, 1)
-                    backend.prefetch_line(address)
-                    builder.store(address, cursor)
-                    tile.accumulate_group(group_index)
-                tile.store_outputs(column, output_type)
+    *panels, next_panel = (
+        _locate_panel(backend, product.matrix, group_count, builder.add(first_index, INT64(index)))
+        for index in range(count + 1)
+    )
+    cursor = backend.allocate_variable(next_panel)
+    for start, tile_count, row_count in (
+        (INT64(0), full_count, backend.tile_row_count),
+        (full_row_count, remainder_count, REMAINDER_ROW_COUNT),
+    ):
+        with backend.emit_loop(tile_count) as tile_index:
+            first_row = builder.add(start, builder.mul(tile_index, INT64(row_count)))
+            tile = _Tile(backend, product, panels, first_row, row_count)
+            with backend.emit_loop(group_count) as group_index:
+                address = backend.offset_pointer(builder.load(cursor), prefetch_stride, 1)
+                backend.prefetch_line(address)
+                builder.store(address, cursor)
+                tile.accumulate_group(group_index)
+            column = builder.mul(first_index, INT64(backend.panel_vector_count))
+            tile.store_outputs(column, output_type)
 
 
 class _Tile:
-    """The accumulators of `row_count` rows and one panel."""
+    """The accumulators of `row_count` rows and of consecutive `panels`."""
 
     def __init__(
         self,
         backend: Backend,
         product: Product,
-        panel: ir.Value,
+        panels: list[ir.Value],
         first_row: ir.Value,
         row_count: int,
     ) -> None:
-        self._backend, self._product, self._panel = backend, product, panel
+        self._backend, self._product, self._panels = backend, product, panels
         builder = backend.builder
         self._rows = [builder.add(first_row, INT64(index)) for index in range(row_count)]
         self._totals = [
@@ -126,9 +144,10 @@ class _Tile:
 
     def accumulate_group(self, group_index: ir.Value) -> None:
         backend, builder, product = self._backend, self._backend.builder, self._product
-        group = _locate_group(backend, self._panel, group_index)
         weights = [
-            backend.load_weights(group, index) for index in range(backend.panel_vector_count)
+            backend.load_weights(_locate_group(backend, panel, group_index), index)
+            for panel in self._panels
+            for index in range(backend.panel_vector_count)
         ]
         operand_size_bytes = WORD_SIZE_BYTES // backend.group_size
         for row, totals in zip(self._rows, self._totals, strict=True):
@@ -162,7 +181,8 @@ class _Tile:
     def _load_header(self, header_index: int) -> list[ir.Value]:
         count = self._backend.panel_vector_count
         return [
-            self._backend.load_vector(self._panel, header_index * count + index)
+            self._backend.load_vector(panel, header_index * count + index)
+            for panel in self._panels
             for index in range(count)
         ]
 
