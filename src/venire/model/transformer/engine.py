@@ -1,6 +1,7 @@
 """An encoder whose blocks run in the compiled kernel, on segments that are mapped from disk."""
 
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
@@ -14,7 +15,7 @@ from venire.model.kernels.vectors import VECTOR_SIZE_BYTES
 from venire.model.segments import Footprint, MappedSegment, SegmentCache, StoredTable
 from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
-from venire.model.transformer.architecture import EncoderConfig
+from venire.model.transformer.architecture import MAX_TOKEN_COUNT, EncoderConfig
 from venire.model.transformer.reference import ReferenceEncoder
 from venire.model.transformer.weights import EncoderWeights, estimate_tokenizer_size
 from venire.model.transformer.windows import TokenSequence
@@ -59,10 +60,7 @@ class TunedEncoder(ReferenceEncoder):
     def _run_blocks(self, stage_index: int, source: bytes | Tensor) -> bytes:
         config = self._weights.config
         token_count = len(source) // config.token_size_bytes if stage_index else len(source)
-        sizes = config.compute_scratch_sizes(token_count)
-        *offsets, total_size = accumulate(
-            (_align_size(sizes[name]) for name in Buffers._fields), initial=0
-        )
+        sizes, (*offsets, total_size) = _lay_out_scratch(config, token_count)
         scratch = np.empty(total_size + VECTOR_SIZE_BYTES, np.uint8)
         origin = scratch.ctypes.data
         start = _align_size(origin)
@@ -119,6 +117,15 @@ def estimate_encoder_footprint(outline: Outline, config: EncoderConfig) -> Footp
     tokenizer_size = estimate_tokenizer_size(outline.description, outline.description_data)
     disk_size = sum(sizes) + outline.formats["words"].size_bytes
     return Footprint(tokenizer_size, max(sizes) + _compute_scratch_size(config), disk_size)
+
+
+@lru_cache(4 * MAX_TOKEN_COUNT)
+def _lay_out_scratch(config: EncoderConfig, token_count: int) -> tuple[dict[str, int], list[int]]:
+    """Return the size of each buffer, and their offsets followed by the total size."""
+    sizes = config.compute_scratch_sizes(token_count)
+    return sizes, list(
+        accumulate((_align_size(sizes[name]) for name in Buffers._fields), initial=0)
+    )
 
 
 def _compute_scratch_size(config: EncoderConfig) -> int:

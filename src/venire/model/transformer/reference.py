@@ -20,6 +20,7 @@ from venire.protocol.limits import MAX_INPUT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.manifest import (
     CONTROL_TOKEN_COUNT,
     INPUT_SIZE_FORMAT,
+    OUTPUT_HEADER,
     TOKEN_COUNT_SIZE_BYTES,
     ModelManifest,
 )
@@ -60,11 +61,17 @@ class ReferenceEncoder:
         source, totals, state, is_single = (
             _decode_activation(data) if segment_index else (data, b"", b"", False)
         )
-        # This is the usual case, and it needs no tokens.
-        if is_single and segment_index < LAST_INDEX:
+        is_last = segment_index == LAST_INDEX
+        # This is the usual case. Only offsets need the tokens again.
+        if is_single and not (
+            is_last and (self._manifest.has_spans or decode_input(source).truncate)
+        ):
             token_count = min(len(state) // config.token_size_bytes, config.max_token_count)
-            state_size = max(token_count, CONTROL_TOKEN_COUNT) * config.token_size_bytes
-            state = self._run_stage(segment_index, resize_data(state, state_size))
+            token_count = max(token_count, CONTROL_TOKEN_COUNT)
+            state = resize_data(state, token_count * config.token_size_bytes)
+            state = self._run_stage(segment_index, state)
+            if is_last:
+                return OUTPUT_HEADER.pack(token_count, 1, 0) + state
             return _encode_activation(source, b"", state, is_single=True)
         windows = Windows(config, self._tokenizer, decode_input(source, errors="ignore"))
         combiner = create_combiner(self._manifest, windows)
@@ -75,7 +82,7 @@ class ReferenceEncoder:
             state = self._run_stage(stage_index, state if stage_index else sequence)
             if stage_index == LAST_INDEX:
                 totals, state = combiner.add_window(totals, window_index, state), b""
-        if segment_index == LAST_INDEX:
+        if is_last:
             return combiner.encode_result(totals)
         totals, state = totals[: combiner.get_max_size()], state if windows.count else b""
         return _encode_activation(source, totals, state, is_single=windows.count == 1)
