@@ -147,3 +147,14 @@ backlog, one buffer and the input root, but not the [new AVX2 kernel](engine.md#
 | 16 requests | 1,813; 1,624; 1,690 | 1,855; 1,764; 2,035 |
 
 The relay, whose work did not change, moved by as much in the same runs, so this shows no gain there, and perhaps a loss of a few percent for small tasks: the backlog's cost.
+
+Separate runs on a busy machine differ by more than these gains, so the kernels and the step's length were compared within one run, with 150 nodes on 3 cores of the Ice Lake:
+
+| µs per task | VNNI, 128 requests | VNNI, 256 | AVX2, 128 |
+| --- | --- | --- | --- |
+| The kernel of 0.4.0 | 5,840 | 10,276 | 13,350 |
+| **The present kernel** (two groups) | 5,468; 5,405 | 9,173; 9,323 | 11,666; 11,814 |
+| That, with steps of 10 ms instead of 5 | 5,464 | 9,012 | 11,299 |
+| With steps of 50 ms | 5,505 | 8,841 | 11,217 |
+
+The kernel saves a node 7%, 10% and 12%. Longer steps would save up to 4% more for the largest tasks, but each acknowledgement can wait for a step, and so would every timeout.
