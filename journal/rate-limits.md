@@ -37,15 +37,24 @@ no gateway needs to know who is alive.
 - **A hold counts against the bucket's capacity,** not its refill. A dead gateway thus shortens a burst, and does not lower the rate.
 - **Amounts are refill times in integer microseconds.** A changed limit needs no conversion, and claims that fill a bucket exactly
   do not block each other by rounding.
-- **The buckets are a pure function of the latest records.** Each record has its writer's view of all debts, and the versions
-  that this view includes. A gateway has one write in flight, so the best-informed record lacks at most one record of each gateway.
-  A restart and a light gateway's change of source therefore need no special case.
+- **A record holds only what has changed.** Each gateway adds the records to its own view. After a restart or a missed record it asks for a snapshot,
+  and a gateway that shuts down writes one. Each record also has the largest debt, which bounds all buckets if nobody can send a snapshot.
 - **Conflicting claims go by age.** Priority by name would starve one gateway's clients under a flood. Priority by the record's
   time fails too: a rewrite for another tenant reverses it, and both gateways then give way.
 - **Holds expire after 10 s and count as spent.** Forgiving them would let a tenant spend a bucket, lose the gateway, and spend another.
 
-I missed one thing, which an existing test found on reading it. Records copy each other's debts, so a hostile gateway's false record
-would outlast its retirement. A record that includes an unlisted gateway is therefore no base for the others.
+A hostile gateway's false record would outlast its retirement in the others' views, so a retirement refills the buckets.
+
+## A wrong turn: stateless records
+
+My first version put every tenant's debt into every record, so that the buckets were a pure function of the latest records and a restart needed no special case.
+I counted entries and not bytes. The log keeps every record for ever, and one tenant's claims made all gateways repeat all debts five times a second.
+A model that tested it independently found that. In the simulator, with 3 gateways and 1,000 tenants, for 6 s:
+
+| Bytes of rate records | Leases (0.4.0) | Stateless records | Changes only |
+| --- | --- | --- | --- |
+| Limit 10 a minute, 6 sent: 600 requests | 98,521 in 602 entries | 1,056,737 in 93 | 41,065 in 93 |
+| Limit 100 a minute, 30 sent: 3,000 requests | not measured | 99,773 in 9 | 97,730 in 9 |
 
 ## Results
 
@@ -57,7 +66,7 @@ In 40 seeds of 30 s with crashes, pauses, partitions and log faults on 5 gateway
 ## Costs
 
 - While any tenant has a limit, each gateway appends an entry every 3 s, even when idle.
-- The number of entries is constant, but their size is not: about 25 bytes for each tenant whose bucket is not full.
+- The number of entries is constant, but their size is not: about 30 bytes for each tenant that has spent since the previous one.
 - A request beyond the hold waits for up to two intervals of 0.2 s and their rounds. A lease took one round.
-- A crash costs every tenant a tenth of a minute's requests.
+- A crash costs every tenant a tenth of a minute's requests. After a crash of all gateways, every bucket is as empty as the emptiest was.
 - During a rolling upgrade from 0.4.0, the gateways of each release apply the limit separately.

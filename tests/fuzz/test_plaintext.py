@@ -18,7 +18,7 @@ from tests.gateway.test_tenant_directory import (
 from tests.simulation.clients import TENANT
 from tests.support.keyrings import encrypt_items
 from venire.feed.calls import GetUsage
-from venire.feed.records import RateRecord, TokenHold, UsageRecord
+from venire.feed.records import BucketSnapshot, RateRecord, TokenHold, UsageRecord
 from venire.tenancy.compression import compress_item
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants_file import FileTenant, TenantsRecord
@@ -28,11 +28,12 @@ pytestmark = pytest.mark.parametrize("seed", SEEDS)
 RECORDS = (
     RateRecord(
         2**50,
-        {"gateway-0": 3},
-        {TENANT.tenant_id: 1},
         {TENANT.tenant_id: 2},
         {TENANT.tenant_id: TokenHold(3, 2, 1)},
         4,
+        5,
+        BucketSnapshot({"gateway-0": 3}, {TENANT.tenant_id: 1}),
+        True,
     ),
     UsageRecord("2030-01", {TENANT.tenant_id: (1, 2)}),
     TenantsRecord("gateway-1", [FileTenant("a", TENANT.tenant_id, [], requests_per_minute=600)]),

@@ -53,28 +53,31 @@ def compute_largest_burst(takes, limit):
     return largest_debt
 
 
-def count_rate_entries(cluster, first_index):
+def list_rate_entries(cluster, first_index):
     keys = {get_rate_key(cluster, name) for name in GATEWAY_NAMES}
     entries = (decode_record(record.data)[0] for record in cluster.log.records[first_index:])
-    return Counter(
-        item.gateway for item in entries if isinstance(item, PutRecord) and item.key in keys
-    )
+    return [item for item in entries if isinstance(item, PutRecord) and item.key in keys]
+
+
+def count_rate_entries(cluster, first_index):
+    return Counter(entry.gateway for entry in list_rate_entries(cluster, first_index))
+
+
+def store_tenants(cluster, *, count, limit):
+    tenants = [
+        replace(TENANT, name=f"t-{index}", tenant_id=index.to_bytes(16), requests_per_minute=limit)
+        for index in range(count)
+    ]
+    keys = cluster.keys
+    value = encrypt_tenants(tenants, Keyring(keys.gateway_secret, bytes))
+    signer = {"network_id": keys.network_id, "operator_secret": keys.operator_secret}
+    append_entry(cluster, sign_tenants(value, None, **signer))
+    return tenants
 
 
 def test_many_tenants_below_their_limits_never_wait_and_cost_no_entry_each():
-    tenants = [
-        replace(TENANT, name=f"t-{index}", tenant_id=index.to_bytes(16), requests_per_minute=100)
-        for index in range(300)
-    ]
     with start_network(3) as (cluster, _), record_takes(cluster) as takes:
-        keys = cluster.keys
-        value = encrypt_tenants(tenants, Keyring(keys.gateway_secret, bytes))
-        append_entry(
-            cluster,
-            sign_tenants(
-                value, None, network_id=keys.network_id, operator_secret=keys.operator_secret
-            ),
-        )
+        tenants = store_tenants(cluster, count=300, limit=100)
         first_index, calls = len(cluster.log.records), []
         for step in range(3):
             calls += [
@@ -192,7 +195,59 @@ def test_bursts_keep_to_the_limit_under_faults(seed):
 
 def test_claims_for_unknown_tenants_cost_no_work():
     holds = dict.fromkeys([b"known", b"unknown"], TokenHold(1, 1, 0))
-    records = {"other": StoredRecord(1, RateRecord(0, {}, {}, {}, holds, 0))}
+    records = {"other": StoredRecord(1, RateRecord(0, {}, holds, 0))}
     names = {"own", "other"}
     buckets = SharedBuckets("own", records, listed_names=names, tenant_ids=[b"known"], now_us=0)
     assert list(buckets.claims) == [b"known"]
+
+
+def test_claims_do_not_republish_the_other_tenants_buckets():
+    with start_network(3) as (cluster, _):
+        tenants = store_tenants(cluster, count=300, limit=2)
+        for tenant in tenants:
+            start_call(cluster, ["id"], tenant=tenant)
+        cluster.loop.run_for(5)
+        first_index = len(cluster.log.records)
+        for step in range(6):
+            start_call(cluster, [step], gateway=GATEWAY_NAMES[step % 3], tenant=tenants[step])
+            cluster.loop.run_for(1)
+        sizes_bytes = [len(entry.value) for entry in list_rate_entries(cluster, first_index)]
+        assert len(sizes_bytes) > 6
+        assert max(sizes_bytes) < 200
+
+
+@pytest.mark.parametrize("names", [GATEWAY_NAMES[1:2], GATEWAY_NAMES[2:], GATEWAY_NAMES])
+def test_restarted_gateways_remember_an_empty_bucket(names):
+    with start_network(3) as (cluster, _):
+        spent, unused = store_tenants(cluster, count=2, limit=20)
+        assert count_statuses(cluster, start_call(cluster, range(20), tenant=spent)) == {
+            "certified": 20
+        }
+        cluster.loop.run_for(4)
+        for name in names:
+            cluster.machines[name].process.crash()
+        cluster.loop.run_for(0.1)
+        for name in names:
+            cluster.start_machine(cluster.machines[name])
+        cluster.loop.run_for(6)
+        calls = [
+            start_call(cluster, range(100, 110), gateway=names[0], tenant=tenant)
+            for tenant in (spent, unused)
+        ]
+        assert count_statuses(cluster, calls[0]) == {429: 10}
+        # Only a gateway that has kept running knows which bucket was empty.
+        expected_status = 429 if names == GATEWAY_NAMES else "certified"
+        assert count_statuses(cluster, calls[1]) == {expected_status: 10}
+
+
+def test_submission_waits_for_the_snapshot_of_a_gateway_that_has_missed_records():
+    with start_network(3) as (cluster, _):
+        spent, unused = store_tenants(cluster, count=2, limit=20)
+        start_call(cluster, range(20), tenant=spent)
+        cluster.loop.run_for(4)
+        process = cluster.machines["gateway-1"].process
+        limits = cluster.gateways[process]._rate_limits
+        limits._buckets = SharedBuckets("", {}, listed_names=set(), tenant_ids=(), now_us=0)
+        process.call_soon(limits._load_records)
+        call = start_call(cluster, range(10), gateway="gateway-1", tenant=unused)
+        assert count_statuses(cluster, call) == {"certified": 10}

@@ -66,7 +66,7 @@ def get_rate_key(cluster, gateway):
 
 
 def build_rate_record(spent_us, *, time_us=2**52):
-    return RateRecord(time_us, {}, {}, {TENANT.tenant_id: spent_us}, {}, 0)
+    return RateRecord(time_us, {TENANT.tenant_id: spent_us}, {}, 0)
 
 
 def put_rate_record(cluster, gateway, plaintext):

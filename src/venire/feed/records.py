@@ -31,20 +31,27 @@ class TokenHold(NamedTuple):
     claim_time_us: Uint = 0  # The earliest of conflicting claims wins.
 
 
+class BucketSnapshot(NamedTuple):
+    # By gateway: how far `debts_us` includes its records, as in `SharedBuckets.revisions`.
+    revisions: dict[str, Uint]
+    debts_us: dict[bytes, Uint]  # By tenant ID: the tokens that its bucket lacks.
+
+
 class RateRecord(Message, frozen=True, tag="rate/2"):
-    """One gateway's part of all tenants' token buckets. `gateway/admission/buckets.py` merges them.
+    """One gateway's change to the tenants' token buckets. See `gateway/admission/buckets.py`.
 
     A number of tokens is given as the time in which a bucket refills them.
     """
 
     time_us: Uint  # Log time.
-    # By gateway: how far `debts_us` includes its records, as in `SharedBuckets.revisions`.
-    revisions: dict[str, Uint]
-    # By tenant ID: the tokens that its bucket lacked, and those that the gateway has spent besides.
-    debts_us: dict[bytes, Uint]
-    spent_us: dict[bytes, Uint]
+    spent_us: dict[bytes, Uint]  # By tenant ID, since the gateway's previous record.
     holds: dict[bytes, TokenHold]
     default_hold_us: Uint  # For every tenant that is not in `holds`.
+    # Both describe the buckets before `spent_us`. The log keeps every record, so a snapshot is
+    # written only for a gateway that needs one.
+    max_debt_us: Uint = 0
+    snapshot: BucketSnapshot | None = None
+    needs_snapshot: bool = False
 
     def get_hold_us(self, tenant_id: bytes) -> int:
         hold = self.holds.get(tenant_id)

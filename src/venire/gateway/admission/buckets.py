@@ -1,8 +1,9 @@
-"""Computes every tenant's token bucket from the latest `RateRecord` of each gateway. No I/O.
+"""Derives every tenant's token bucket from the gateways' `RateRecord`s. No I/O.
 
-A gateway writes its next record only once it has seen its previous one in the log. So the record
-that was built from the longest prefix of the log lacks at most the latest record of each gateway,
-and no reader needs any history. Tokens are measured in the time in which a bucket refills them.
+Each view adds the latest records to a base that lacks at most one record of each gateway. That is
+usually the previous view. After a restart or a missed record, it is another gateway's snapshot.
+Without one, every bucket is assumed to be as empty as the emptiest. Tokens are measured in the time
+in which a bucket refills them.
 """
 
 from collections import Counter, defaultdict
@@ -15,6 +16,8 @@ from venire.feed.records import RateRecord
 CAPACITY_US: Final = 60_000_000
 # After this time a record's holds end. They count as spent, because its gateway may have crashed.
 HOLD_DURATION_US: Final = 10_000_000
+# How long a gateway waits for a snapshot, before it keeps its estimate.
+_SNAPSHOT_TIMEOUT_US: Final = 2_000_000
 
 
 class StoredRecord(NamedTuple):
@@ -25,6 +28,17 @@ class StoredRecord(NamedTuple):
 class _Claim(NamedTuple):
     priority: tuple[int, str]  # Its time and its gateway.
     size_us: int
+
+
+class _Base(NamedTuple):
+    revisions: Mapping[str, int]
+    full_times_us: Mapping[bytes, int]
+    estimate_end_us: int = 0
+
+    def can_add_records(self, records: Mapping[str, StoredRecord]) -> bool:
+        return all(
+            item.version <= self.revisions.get(name, 0) // 2 + 1 for name, item in records.items()
+        )
 
 
 def list_holds(record: RateRecord, tenant_ids: Collection[bytes]) -> dict[bytes, int]:
@@ -42,6 +56,7 @@ class SharedBuckets:
         listed_names: Set[str],
         tenant_ids: Collection[bytes],
         now_us: int,
+        previous: "SharedBuckets | None" = None,
     ) -> None:
         self._name = name
         self.records, self.tenant_ids = records, tenant_ids
@@ -53,35 +68,29 @@ class SharedBuckets:
         self.claims: defaultdict[bytes, list[_Claim]] = defaultdict(list)
         self._extra_holds_us: Counter[bytes] = Counter()
         self._default_hold_us = 0
-
-        def rank_record(record: RateRecord) -> tuple[int, int]:
-            revisions = [record.revisions.get(gateway, 0) for gateway in records]
-            return sum(revision // 2 for revision in revisions), sum(revisions)
-
-        # A retired gateway may have emptied the buckets in every record that includes its own.
-        bases = [
-            item.record for item in records.values() if item.record.revisions.keys() <= listed_names
-        ]
-        base = max(bases, key=rank_record, default=None)
-        debits = [(base.time_us, base.debts_us)] if base else []
-        later_debits = []
+        base = self._choose_base(previous, listed_names, now_us)
+        # Until this time, `full_times_us` is only an upper bound, which a snapshot would replace.
+        self.estimate_end_us = base.estimate_end_us
+        debits = []
         for gateway, (version, record) in records.items():
-            base_revision = base.revisions.get(gateway, 0) if base else 0
+            base_revision = base.revisions.get(gateway, 0)
             expiry_time_us = record.time_us + HOLD_DURATION_US
-            is_charged = base_revision > 2 * version
+            is_charged = base_revision == 2 * version + 1
             has_expired = gateway != name and expiry_time_us <= now_us
             self.revisions[gateway] = 2 * version + (is_charged or has_expired)
             if base_revision < 2 * version:
-                later_debits.append((record.time_us, record.spent_us))
+                debits.append((record.time_us, record.spent_us))
             if has_expired and not is_charged:
-                later_debits.append((expiry_time_us, list_holds(record, tenant_ids)))
+                debits.append((expiry_time_us, list_holds(record, tenant_ids)))
             elif gateway != name and not is_charged:
                 self._add_holds(gateway, record)
                 self.expiry_time_us = min(self.expiry_time_us, expiry_time_us)
         # By tenant ID: when its bucket is full again.
-        self.full_times_us: dict[bytes, int] = {}
-        for time_us, sizes_us in debits + sorted(later_debits, key=itemgetter(0)):
+        self.full_times_us = dict(base.full_times_us)
+        for time_us, sizes_us in sorted(debits, key=itemgetter(0)):
             for key, size_us in sizes_us.items():
+                if key not in tenant_ids:
+                    continue
                 full_time_us = max(self.full_times_us.get(key, 0), time_us) + size_us
                 self.full_times_us[key] = min(full_time_us, now_us + CAPACITY_US)
 
@@ -97,6 +106,39 @@ class SharedBuckets:
             claim.size_us
             for claim in self.claims.get(tenant_id, ())
             if before_time_us is None or claim.priority < (before_time_us, self._name)
+        )
+
+    def _choose_base(
+        self, previous: "SharedBuckets | None", listed_names: Set[str], now_us: int
+    ) -> _Base:
+        base = _Base({}, {})
+        if previous and previous.revisions.keys() <= listed_names:
+            base = _Base(previous.revisions, previous.full_times_us, previous.estimate_end_us)
+        elif previous:  # A retired gateway may have emptied the buckets.
+            base = _Base(previous.revisions, {})
+        is_usable = base.can_add_records(self.records)
+        if is_usable and now_us >= base.estimate_end_us:
+            return base
+        max_time_us = now_us + CAPACITY_US
+        for _, record in self.records.values():
+            if (snapshot := record.snapshot) and snapshot.revisions.keys() <= listed_names:
+                full_times_us = {
+                    key: min(record.time_us + debt_us, max_time_us)
+                    for key, debt_us in snapshot.debts_us.items()
+                    if key in self.tenant_ids
+                }
+                if (other := _Base(snapshot.revisions, full_times_us)).can_add_records(
+                    self.records
+                ):
+                    return other
+        if is_usable:
+            return base
+        # The record that was built from the longest prefix of the log lacks only the latest ones.
+        time_us = max(record.time_us + record.max_debt_us for _, record in self.records.values())
+        return _Base(
+            {name: 2 * (item.version - 1) for name, item in self.records.items()},
+            dict.fromkeys(self.tenant_ids, min(time_us, max_time_us)),
+            now_us + _SNAPSHOT_TIMEOUT_US,
         )
 
     def _add_holds(self, gateway: str, record: RateRecord) -> None:

@@ -19,7 +19,7 @@ from typing import Final
 
 from venire.feed.errors import OverloadedError, RequestError, UnavailableError
 from venire.feed.interface import Store
-from venire.feed.records import RateRecord, SharedRecords, TokenHold
+from venire.feed.records import BucketSnapshot, RateRecord, SharedRecords, TokenHold
 from venire.feed.tenant_directory import TenantDirectory
 from venire.feed.upgrades import has_old_rules
 from venire.gateway.admission.buckets import (
@@ -38,12 +38,13 @@ _READS_PER_SUBMISSION: Final = 10
 # A gateway's default hold, which is also what its crash costs a tenant, and that of all gateways.
 _MAX_DEFAULT_HOLD_US: Final = CAPACITY_US // 10
 _MAX_TOTAL_DEFAULT_HOLD_US: Final = CAPACITY_US // 2
-# With fewer unclaimed tokens the holds shrink in proportion, and so cover at most 2/3 of them.
+# During a claim, the holds shrink with fewer unclaimed tokens, and cover at most 2/3 of them.
 _AMPLE_TOKENS_US: Final = 3 * _MAX_TOTAL_DEFAULT_HOLD_US // 2
 # A gateway writes its record at the first interval, and at the second while holds must change.
 WRITE_INTERVAL_S: Final = 3.0
 MIN_WRITE_INTERVAL_S: Final = 0.2
 _POLL_INTERVAL_S: Final = 0.05
+_MIN_SNAPSHOT_INTERVAL_US: Final = 1_000_000
 # It covers the claim's write and the other gateways' writes, also across continents.
 _CLAIM_TIMEOUT_US: Final = 3_000_000
 # Granted tokens stay claimed for this long after a submission, while others are still queued.
@@ -89,6 +90,7 @@ class RateLimits:
         self._claims: dict[bytes, _Claim] = {}
         self._write_event = asyncio.Event()
         self._write_lock = asyncio.Lock()
+        self._snapshot_time_us = 0  # When this gateway last wrote one.
         self._is_draining = False
 
     def take_read_token(self, tenant_id: bytes) -> None:
@@ -128,7 +130,7 @@ class RateLimits:
         claim = claim or _Claim(now_us)
         if request_key not in claim.request_keys:
             available_us = self._count_claimable_tokens(tenant_id, claim, now_us) - claim.demand_us
-            if cost_us > available_us:
+            if cost_us > available_us and not self._is_estimating(now_us):
                 raise _build_error(limit, "requests", delay_s=(cost_us - available_us) / 1e6)
             claim.request_keys.add(request_key)
             claim.demand_us += cost_us
@@ -158,7 +160,7 @@ class RateLimits:
             if self._claims or self._is_active():
                 self._load_records()
                 self._resolve_claims()
-                if self._confirmed is None:
+                if self._confirmed is None or self._is_exchange_due():
                     self._write_event.set()
 
     async def _write_records(self) -> None:
@@ -192,6 +194,28 @@ class RateLimits:
         store, has_limits = self._store, bool(self._tenant_directory.rate_limits)
         return has_limits and store.is_current() and not has_old_rules(store.get_epoch().policy)
 
+    def _is_estimating(self, now_us: int) -> bool:
+        return now_us < self._buckets.estimate_end_us
+
+    def _is_snapshot_due(self, now_us: int) -> bool:
+        is_requested = any(
+            record.needs_snapshot and now_us < record.time_us + HOLD_DURATION_US
+            for name, (_, record) in self._buckets.records.items()
+            if name != self._store.name
+        )
+        is_allowed = now_us >= self._snapshot_time_us + _MIN_SNAPSHOT_INTERVAL_US
+        return (self._is_draining or (is_requested and is_allowed)) and not self._is_estimating(
+            now_us
+        )
+
+    def _is_exchange_due(self) -> bool:
+        """Return whether a snapshot must be written, or a request for one be made or withdrawn."""
+        now_us, stored = self._read_time_us(), self._unconfirmed or self._confirmed
+        is_asking = stored is not None and stored.record.needs_snapshot
+        return is_asking != self._is_estimating(now_us) or (
+            not self._is_draining and self._is_snapshot_due(now_us)
+        )
+
     def _load_records(self) -> None:
         records, now_us = {}, self._read_time_us()
         names = [spec.name for spec in self._store.get_epoch().policy.gateways]
@@ -211,6 +235,7 @@ class RateLimits:
                 listed_names=set(names),
                 tenant_ids=tenant_ids,
                 now_us=now_us,
+                previous=previous,
             )
         stored = records.get(self._store.name)
         if stored and stored == self._unconfirmed:
@@ -234,12 +259,21 @@ class RateLimits:
         default_hold = TokenHold(self._compute_default_hold_us())
         holds = {
             key: hold
-            for key in sorted({*debts_us, *self._spent_us, *self._claims, *buckets.claims})
+            for key in sorted({*self._claims, *buckets.claims})
             if key in tenant_ids
             and (hold := self._build_hold(key, default_hold.size_us, now_us)) != default_hold
         }
+        snapshot = None
+        if self._is_snapshot_due(now_us):
+            snapshot, self._snapshot_time_us = BucketSnapshot(buckets.revisions, debts_us), now_us
         return RateRecord(
-            now_us, buckets.revisions, debts_us, dict(self._spent_us), holds, default_hold.size_us
+            now_us,
+            dict(self._spent_us),
+            holds,
+            default_hold.size_us,
+            max_debt_us=max(debts_us.values(), default=0),
+            snapshot=snapshot,
+            needs_snapshot=self._is_estimating(now_us),
         )
 
     def _list_unaccounted_holds(self, now_us: int) -> dict[bytes, int]:
@@ -274,7 +308,10 @@ class RateLimits:
         now_us = self._read_time_us()
         for tenant_id, claim in list(self._claims.items()):
             claimable_us = max(self._count_claimable_tokens(tenant_id, claim, now_us), 0)
-            claim.size_us = min(claim.size_us, claimable_us)
+            size_us = min(max(claim.size_us, claim.demand_us), claimable_us)
+            if size_us > claim.size_us:  # A snapshot has replaced the estimate.
+                self._write_event.set()
+            claim.size_us = size_us
             hold = self._confirmed and self._confirmed.record.holds.get(tenant_id)
             logged_us = hold.claim_us if hold and hold.claim_time_us == claim.time_us else 0
             # Submissions that have arrived since the claim's write may need another write.
@@ -286,12 +323,12 @@ class RateLimits:
             elif required_us <= self._count_usable_tokens(tenant_id, now_us):
                 claim.time_us = now_us
                 claim.wake_submissions(now_us)
-            elif claim.demand_us > claimable_us:
+            elif claim.demand_us > claimable_us and not self._is_estimating(now_us):
                 claim.wake_submissions(now_us)
             elif now_us > claim.time_us + _CLAIM_TIMEOUT_US:
                 error = (
-                    OverloadedError("an unreachable gateway holds the tenant's remaining tokens")
-                    if logged_us
+                    OverloadedError("another gateway holds the tenant's remaining tokens")
+                    if self._confirmed and self._confirmed.record.time_us >= claim.time_us
                     else UnavailableError("the log did not confirm the claim on the rate limit")
                 )
                 self._claims.pop(tenant_id).wake_submissions(now_us, error)
