@@ -14,6 +14,7 @@ from venire.client.compression import CompressionError, StreamDecompressor
 from venire.client.config import create_https_context, parse_gateway_url
 from venire.client.connector import ShieldedConnector
 from venire.client.errors import GatewayError, UnavailableError, build_status_error
+from venire.client.reply_files import split_lines
 from venire.client.revocations import RevocationCheckingConnector
 from venire.protocol.api import Problem, is_loopback_host
 from venire.protocol.strict_json import decode_strict_json
@@ -22,6 +23,8 @@ Value = TypeVar("Value")
 
 # The largest JSON document is a checkpoint epoch, at 131 bytes per node.
 _MAX_DOCUMENT_SIZE_BYTES: Final = 64 * 1024 * 1024
+# Each of a job's calls holds this much twice while it verifies the lines.
+_READ_SIZE_BYTES: Final = 64 * 1024
 
 
 def create_session(
@@ -83,11 +86,11 @@ class Endpoint:
         async with self._open_response(path, body, headers=headers) as response:
             is_compressed = response.headers.get("Content-Encoding") == "zstd"
             decompressor = StreamDecompressor() if is_compressed else None
-            partial_line = b""
-            async for chunk in response.content.iter_any():
+            line_start = bytearray()
+            async for chunk in response.content.iter_chunked(_READ_SIZE_BYTES):
                 for data in decompressor.decompress_chunk(chunk) if decompressor else (chunk,):
-                    *lines, partial_line = (partial_line + data).split(b"\n")
-                    self._check_size(len(partial_line))
+                    lines = split_lines(line_start, data)
+                    self._check_size(len(line_start))
                     for line in lines:
                         yield line
 
