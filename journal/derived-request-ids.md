@@ -28,14 +28,19 @@ These are two cases of one kind. The others are a client's timeout, a crashed ga
 | Overload | With a long deadline, a queue would grow until every caller has timed out. | Admission rejects the call behind a backlog that might outlast that deadline, as for a large call. The bound for 60 s, tritonclient's timeout, was too tight: the estimate is pessimistic, and it rejected the second of two calls. |
 | Shared texts | Two waiting calls with a common ID were both bound at once, so that a 429 bound nothing. | Derived calls skip that. Their 429 may follow a partial binding, which the retry reuses. |
 
+The first version replaced an ID whenever its submission got 410. An independent test, which a model wrote, erased the ID of a waiting call: the
+DELETE returned 204, and the call stored the text again under the next ID. A 410 does not say whether the erasure preceded the submission, and a
+tombstone for a submission that still awaits its admission looks like any other. So a call now reads its IDs first, skips those that are already erased,
+and passes a later 410 on. Reading only after a 410, or beside the submission, would leave that race open.
+
 We first meant to ignore a tensor call's `id`, which the protocol only echoes. But 0.4.0 documents it as the request ID, and a program that erases by it
-would get 404 and might take that for success. So `id` is tried first, and a derived ID replaces it where it is used up.
+would get 404 and might take that for success. So `id` is tried first, and a derived ID replaces it only if it has another text or is erased.
 
 ## Cost and remainder
 
 - Equal texts within a day are billed once, which the operator gives up.
-- A call in the first 30 minutes of a day makes two more round trips.
-- A small call that shares a text with a queued bulk call waits for it.
+- Each call makes one read of its IDs before it submits them, and two more in the first 30 minutes of a day.
+- A small call that shares a text with a queued bulk call waits for it. If the other call misses its deadline, both fail, at no cost.
 - A tensor call with an `id` reuses work only under that `id` and in that order.
 - If a gateway loses a model's nodes, it binds its waiting texts so that another can take them over. An outage that outlasts their deadline bills their refusal.
 

@@ -16,6 +16,8 @@ VALID_BODIES = {
         "inputs": [{"name": "text", "datatype": "BYTES", "shape": [1], "data": ["a"]}],
     },
     "/v1/embeddings": {"model": "venire", "input": ["a"]},
+    "/v1/rerank": {"query": "a", "texts": ["a"]},
+    "/v1/tokenize": {"inputs": "a"},
     "/v1/operator/revocations": {"pem": ""},
     "/v1/operator/entries": {
         "type": "revoke",

@@ -28,9 +28,10 @@ def test_every_operation_matches_the_openapi_document(shared_cluster, caller):
         is_protected = anonymous_caller.send_request(*arguments).status == 401
         assert is_protected == bool(operation["security"]), path
         response = caller.send_request(*arguments)
-        assert response.status == {"/v1/operator/entries": 403, "/v1/embeddings": 400}.get(
-            path, 200
-        ), path
+        # This network has no model for these routes.
+        is_unserved = path.endswith(("/embeddings", "/rerank", "/tokenize"))
+        expected_status = 400 if is_unserved else 403 if path == "/v1/operator/entries" else 200
+        assert response.status == expected_status, path
         description = operation["responses"]["200" if response.status == 200 else "default"]
         content_type = response.headers.get_content_type()
         for value in response.decode_lines() if "json" in content_type else [""]:

@@ -3,11 +3,13 @@
 import pytest
 
 from tests.gateway.test_admission import block_tasks
+from tests.gateway.test_light import call_gateway
 from tests.gateway.test_usage import erase_request, network, read_request_count  # noqa: F401
 from tests.simulation.clients import TENANT
-from venire.feed.errors import UnavailableError
+from venire.feed.errors import PrunedError, UnavailableError
 from venire.gateway.frontend.batches import BatchSubmitter, TextBatch
 from venire.gateway.frontend.derived_ids import IdDeriver
+from venire.gateway.frontend.problems import HttpError
 
 DAY_S = 24 * 3600
 NOON_S = 100.5 * DAY_S
@@ -91,6 +93,36 @@ def test_erased_text_can_be_submitted_again_any_number_of_times(cluster):
         assert wait_for_ids(cluster, start_batch(cluster, TEXTS[1:2])) == [kept_id]
         erase_request(cluster, request_id)
         erased_ids.add(request_id)
+
+
+@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
+@pytest.mark.parametrize("is_named", [False, True], ids=["derived", "named"])
+def test_text_that_is_erased_while_its_call_waits_is_not_stored_again(cluster, gateway, is_named):
+    model_id = cluster.keys.genesis.policy.models[0].compute_model_id()
+    deriver = IdDeriver("Bearer key", model_id, time_s=NOON_S)
+    request_id = "own" if is_named else deriver.derive_id(b"Text.", period=100, generation=0)
+    fields = {"request_ids": [request_id], "are_ids_replaceable": True} if is_named else {}
+    first_count, unblock_tasks = read_request_count(cluster), block_tasks(cluster)
+    call = start_batch(cluster, ["Text."], gateway=gateway, **fields)
+    cluster.loop.run_for(0.3)
+    erase_request(cluster, request_id)
+    unblock_tasks()
+    assert cluster.loop.run_until(call.done, timeout_s=30)
+    assert isinstance(call.exception(), PrunedError)
+    assert read_request_count(cluster) == first_count
+    assert wait_for_ids(cluster, start_batch(cluster, ["Text."], **fields)) != [request_id]
+
+
+def test_text_that_was_refused_under_its_own_id_gets_no_second_one(network):  # noqa: F811
+    cluster, clients = network
+    unblock_tasks, machine = block_tasks(cluster), cluster.machines["gateway-0"]
+    call_gateway(clients, machine, "own", "Text.", wait_ms=0, deadline_ms=500)
+    cluster.loop.run_for(2)
+    unblock_tasks()
+    call = start_batch(cluster, ["Text."], request_ids=["own"], are_ids_replaceable=True)
+    assert cluster.loop.run_until(call.done, timeout_s=30)
+    assert isinstance(call.exception(), HttpError)
+    assert call.exception().status == 504
 
 
 def test_id_depends_on_the_credential_and_the_model():

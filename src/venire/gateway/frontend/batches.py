@@ -38,7 +38,7 @@ class TextBatch(NamedTuple):
     deadline_ms: int | None = None
     # One for each text. None derives them.
     request_ids: Sequence[str] | None = None
-    # Whether a derived ID replaces each of `request_ids` that another request has used up.
+    # Whether a derived ID replaces each of `request_ids` that has another text or is erased.
     are_ids_replaceable: bool = False
     query: str | None = None
     truncate: bool = False
@@ -114,25 +114,31 @@ class BatchSubmitter:
         end_time_ms = read_clock_ms() + UNBOUND_TIME_SHARE * (self._deadline_ms or 0)
         async with aclosing(self._generate_ids()) as attempts:
             async for request_ids in attempts:
-                if (error := await self._submit_texts(request_ids)) is None:
+                error = await self._submit_texts(request_ids) if request_ids else None
+                if not self._missing_texts:
                     return [self._replies[index] for index in range(len(self._replies))]
-                if read_clock_ms() >= end_time_ms:
+                if error and read_clock_ms() >= end_time_ms:
                     break
         assert error is not None
         raise error
 
     async def _generate_ids(self) -> AsyncGenerator[dict[int, str], None]:
-        """Yield the ID of each missing text, by its index, once for each attempt."""
+        """Yield IDs for missing texts, by their indices, once for each attempt."""
         if self._batch.request_ids:
-            yield dict(enumerate(self._batch.request_ids))
+            named_ids = dict(enumerate(self._batch.request_ids))
+            yield await self._omit_erased_ids(named_ids) if self._can_derive else named_ids
         deriver = self._deriver
         previous_ids: dict[int, str] = {}
         for generation in range(GENERATION_COUNT * deriver.overlaps_previous_period):
-            previous_ids |= await self._find_bound_ids(
-                self._derive_ids(deriver.period - 1, generation)
-            )
+            states = await self._read_states(self._derive_ids(deriver.period - 1, generation))
+            previous_ids |= {
+                index: state.request_id
+                for index, state in states.items()
+                if isinstance(state, Reply) and state.status != "refused"
+            }
         for generation in range(GENERATION_COUNT):
-            yield self._derive_ids(deriver.period, generation) | previous_ids
+            request_ids = self._derive_ids(deriver.period, generation) | previous_ids
+            yield await self._omit_erased_ids(request_ids)
             previous_ids = {}
         yield {index: secrets.token_hex(16) for index in self._missing_texts}
 
@@ -151,20 +157,28 @@ class BatchSubmitter:
             for index, text in self._missing_texts.items()
         }
 
-    async def _find_bound_ids(self, request_ids: Mapping[int, str]) -> dict[int, str]:
-        """Return those of `request_ids` that are pending or certified."""
-        indices, bound_ids = list(request_ids), {}
+    async def _omit_erased_ids(self, request_ids: Mapping[int, str]) -> dict[int, str]:
+        """Only an erasure that precedes a submission allows another ID. A later one covers the
+        submitted text, which must not be stored again, and a submission's 410 fits both.
+        """
+        states = await self._read_states(request_ids)
+        return {
+            index: request_id
+            for index, request_id in request_ids.items()
+            if not isinstance(states[index], PrunedError)
+        }
+
+    async def _read_states(self, request_ids: Mapping[int, str]) -> dict[int, Reply | VenireError]:
+        """The only errors in the result are those of unbound and of erased IDs."""
+        indices, states = list(request_ids), dict[int, Reply | VenireError]()
         chunks = self._requests.read_replies(self._tenant, list(request_ids.values()))
         async with aclosing(chunks):
             async for results in chunks:
                 for position, result in results:
-                    if isinstance(result, UnknownRequestError | PrunedError):
-                        continue
-                    if isinstance(result, VenireError):
+                    if not isinstance(result, Reply | UnknownRequestError | PrunedError):
                         raise result
-                    if result.status != "refused":
-                        bound_ids[indices[position]] = result.request_id
-        return bound_ids
+                    states[indices[position]] = result
+        return states
 
     async def _submit_texts(self, request_ids: Mapping[int, str]) -> VenireError | None:
         """Return the error of a text that needs another ID, and raise any other error."""
@@ -185,7 +199,12 @@ class BatchSubmitter:
                         del self._missing_texts[indices[position]]
                         continue
                     id_error = _convert_to_error(result)
-                    is_used_up = isinstance(id_error, ConflictError | PrunedError | HttpError)
+                    # The caller's own refused ID is final: its erasure would miss a copy.
+                    is_used_up = isinstance(id_error, ConflictError) or (
+                        isinstance(result, Reply)
+                        and result.status == "refused"
+                        and result.request_id not in (self._batch.request_ids or ())
+                    )
                     if not (self._can_derive and is_used_up):
                         raise id_error
         return id_error
