@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import time
 from collections.abc import Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -34,6 +35,16 @@ async def cancel_tasks(*tasks: asyncio.Task[Any]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def sleep_aligned(interval_s: float) -> None:
+    """Sleep for 0.5 to 1.5 times `interval_s`, until the wall clock is a multiple of it.
+
+    Periodic tasks, and the messages of peers' tasks, then share a wakeup. With cold caches, that
+    costs several times as much as the work that most of them do.
+    """
+    phase_s = interval_s and (time.time() + interval_s / 2) % interval_s
+    await asyncio.sleep(1.5 * interval_s - phase_s)
 
 
 def run_in_new_loop(coroutine: Coroutine[Any, Any, Item]) -> Item:

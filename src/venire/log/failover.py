@@ -20,7 +20,7 @@ from venire.log.config import LOG_IDENTITY, LogClientConfig
 from venire.log.connections import CallConnection, SubscriptionConnection
 from venire.log.messages import Reply, Request
 from venire.log.transfer_timeouts import TransferTimeouts
-from venire.runtime import run_together
+from venire.runtime import run_together, sleep_aligned
 from venire.transport.dialing import maintain_connection
 from venire.transport.framing import FrameConnection
 from venire.transport.revocation import RevocationSet
@@ -202,7 +202,7 @@ class MemberPool:
         positions = deque([0] * _LAG_CHECK_COUNT)
         interval_s = self._attempt_timeout_s / 2
         while True:
-            await asyncio.sleep(interval_s)
+            await sleep_aligned(interval_s)
             heartbeats = (member.connection.heartbeat for member in self._members)
             positions.append(max(heartbeat.delivered_position for heartbeat in heartbeats))
             required_position = positions.popleft()

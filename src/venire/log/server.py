@@ -19,7 +19,7 @@ from venire.log.fanout import Fanout
 from venire.log.quota import GatewayQuota
 from venire.log.signer_reports import SignerReports
 from venire.log.writers import collect_writers
-from venire.runtime import BackgroundTasks, run_together
+from venire.runtime import BackgroundTasks, run_together, sleep_aligned
 from venire.transport.accepting import Listener, open_server_sockets
 from venire.transport.dialing import enable_keepalive
 from venire.transport.messaging import PeerError
@@ -136,7 +136,7 @@ class LogServer:
                 if not self.fanout.is_subscriber(connection):
                     heartbeat = self._build_heartbeat(connection, needs_progress)
                     connection.send_message(heartbeat)
-            await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
+            await sleep_aligned(messages.HEARTBEAT_INTERVAL_S)
 
     def _build_heartbeat(
         self, connection: "_ClientConnection", needs_progress: bool

@@ -23,7 +23,7 @@ from venire.replica.transfer import (
     verify_first_rounds,
     verify_later_rounds,
 )
-from venire.runtime import BackgroundTasks, run_together
+from venire.runtime import BackgroundTasks, run_together, sleep_aligned
 
 logger = logging.getLogger(__name__)
 
@@ -108,7 +108,7 @@ class CatchUp:
             )
             # Signers resend the shares of only a few rounds, so a longer gap is not awaited.
             is_far_behind = last_round - self._receiver.signed_header.round > RESENT_ROUND_COUNT
-            await asyncio.sleep(FETCH_DELAY_S / 8 if is_far_behind else FETCH_DELAY_S)
+            await sleep_aligned(FETCH_DELAY_S / 8 if is_far_behind else FETCH_DELAY_S)
             self._due_rounds = {name: status.signed_round for name, (_, status) in peers.items()}
             self._start_fetches()
             self._completion_event.set()  # Shares may have closed the gap before a fetch.

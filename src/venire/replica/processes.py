@@ -18,6 +18,7 @@ from typing import Any, Final, NamedTuple, TypeAlias, TypeVar
 
 from venire.errors import VenireError
 from venire.protocol.epochs import Epoch
+from venire.runtime import sleep_aligned
 from venire.transport.framing import FrameConnection
 
 logger = logging.getLogger(__name__)
@@ -172,7 +173,7 @@ class ProcessPool:
             self._children.append(child)
         self._dispatch_jobs()
         while all(child.is_open for child in self._children):
-            await asyncio.sleep(CHILD_TICK_INTERVAL_S)
+            await sleep_aligned(CHILD_TICK_INTERVAL_S)
             for child in self._children:
                 self._check_child(child)
             self._dispatch_jobs()

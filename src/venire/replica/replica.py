@@ -36,7 +36,7 @@ from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.shares import ShareCollector
 from venire.replica.transfer import StagedRange, build_transfer
-from venire.runtime import run_together, split_chunks
+from venire.runtime import run_together, sleep_aligned, split_chunks
 from venire.transport.messaging import PeerError
 
 logger = logging.getLogger(__name__)
@@ -192,7 +192,7 @@ class Replica(ABC):
 
     async def _wait_while_current(self) -> None:
         while self.is_current():
-            await asyncio.sleep(self._poll_interval_s)
+            await sleep_aligned(self._poll_interval_s)
         self._has_caught_up = False
 
     def _apply_signed_round(
@@ -284,7 +284,7 @@ class Replica(ABC):
                 raise self.store.corruption  # A request handler may have met and handled it.
             self.peers.poll_peers(self._list_policies(), self.signed_header.round, interval_s)
             self._progress_event.set()
-            await asyncio.sleep(interval_s)
+            await sleep_aligned(interval_s)
 
     def _list_policies(self) -> list[Policy]:
         """Replicas of the next policy are dialed early, and those of the signed one are kept."""

@@ -16,6 +16,7 @@ from grpclib.exceptions import GRPCError
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, messages
 from venire.log.interface import LogError
+from venire.runtime import sleep_aligned
 
 _MAX_BACKOFF_S: Final = 0.25
 # Longer than a subscription takes to read a damaged batch again.
@@ -60,7 +61,7 @@ class LocalEtcd:
             while True:
                 self._probe_start_s = math.inf
                 earlier_calls = set(self._calls)
-                await asyncio.sleep(self.poll_interval_s)
+                await sleep_aligned(self.poll_interval_s)
                 if term and earlier_calls.isdisjoint(self._calls):
                     continue
                 self._probe_start_s = self._loop.time()
