@@ -1,4 +1,5 @@
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -136,3 +137,15 @@ def test_signers_that_lose_their_stores_sign_no_second_header_of_a_forked_log(cl
     assert cluster.loop.errors
     assert all("LogContradictionError" in error for error in cluster.loop.errors)
     cluster.loop.errors.clear()
+
+
+def test_signer_with_a_backlog_syncs_off_its_loop_and_shares_only_synced_rounds(cluster, clients):
+    def start_slow_sync(store):
+        return store._sync_batches(list(store.undo_batches), duration_s=0.05)
+
+    monitor = ShareMonitor(cluster)
+    with patch.object(DiskStore, "start_sync", autospec=True, side_effect=start_slow_sync) as sync:
+        for index in range(200):
+            cluster.log.append_record(encode_record(Sync(index.to_bytes(32))))
+        assert clients.wait_for_service(timeout_s=10)
+    assert 0 < sync.call_count < 200 and not monitor.violations

@@ -1,6 +1,5 @@
 """Each checker reports a bug that is planted in the production code."""
 
-import asyncio
 import math
 from itertools import count
 
@@ -102,7 +101,7 @@ def test_agreement_detects_state_that_a_restart_loses(wrap_method):
 
 
 def test_share_monitor_detects_a_missing_fsync(wrap_method):
-    wrap_method(DiskStore, "start_sync", lambda original, store: asyncio.sleep(0))
+    wrap_method(DiskStore, "sync", lambda original, store: None)
     assert_detected("shares", "before its fsync", duration_s=0.5)
 
 

@@ -217,20 +217,20 @@ class Signer(Replica):
             self._round_event.clear()
             last_round = self.ledger.header.round
             first_round = max(self._synced_round, self.signed_header.round) + 1
-            # The rounds that are cut during this fsync share the next one.
-            synced = self.store.start_sync()
-            shares: list[_EncodedShare | None] = []
-            with suppress(ConfigError, InvalidFileError):  # `_send_shares` logs these.
-                shares += map(self._get_share, range(first_round, last_round + 1))
-            await synced
+            if self._queue.empty():
+                self.store.sync()  # No entry waits for the loop, and a thread would add 0.5 ms.
+            else:
+                # The rounds that are cut during this fsync share the next one.
+                await self.store.start_sync()
             self._synced_round = last_round
             for peer in self.peers.inbound.values():
                 unsent_count = last_round - peer.last_shared_round
                 if peer.role == "gateway" or unsent_count >= _MAX_UNSENT_SHARE_COUNT:
                     self._send_shares(peer)
             # With its own shares, a bare threshold of signers needs no gateway to advance.
-            for share in filter(None, shares):
-                self._handle_share(self.name, share.message)
+            with suppress(ConfigError, InvalidFileError):  # `_send_shares` logs these.
+                for share in filter(None, map(self._get_share, range(first_round, last_round + 1))):
+                    self._handle_share(self.name, share.message)
             await self._round_event.wait()
 
     async def _read_end_position(self) -> int:
