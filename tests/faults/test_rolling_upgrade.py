@@ -64,10 +64,8 @@ def certify_with_both_clients(cluster, release, api_key):
 
 def upgrade_processes(trial, release):
     cluster = trial.cluster
-    api_key = run_command(
-        f"admin key create limited --requests-per-minute 600 --config {cluster.config_path} "
-        f"--operator {cluster.layout.operator_directory}"
-    )
+    options = f"--config {cluster.config_path} --operator {cluster.layout.operator_directory}"
+    api_key = run_command(f"admin key create limited --requests-per-minute 600 {options}")
     cluster.processes.stop_processes([SERVER_NAME])
     for names in split_chunks(trial.sample_nodes(1.0), 5):
         cluster.stop(*names)
@@ -82,6 +80,9 @@ def upgrade_processes(trial, release):
         if name in trial.gateways:
             certify_with_both_clients(cluster, release, api_key)
     assert certify_clause(cluster.config_path).certificate.version == 3
+    # This fails unless every signer and gateway runs the new code.
+    run_command(f"admin policy upgrade --rules-version 4 {options}")
+    assert certify_clause(cluster.config_path).certificate.version == 4
     cluster.remove(*trial.sample_nodes(0.1))
     cluster.wait_until_serving([node.name for node in cluster.add_nodes(5)])
 
@@ -106,7 +107,7 @@ def test_every_request_is_certified_during_a_rolling_upgrade(tmp_path, request):
             time.sleep(2 * START_DELAY_S)
             upgrade_processes(trial, release)
             auditor_key = cluster.tenants.create_api_key("auditor", is_auditor=True)
-            trial.observe_service("after the upgrade", 5)
+            trial.observe_service("rules version 4", 5)
         finally:
             load.end_event.set()
         recording.result()
