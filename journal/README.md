@@ -1,0 +1,98 @@
+# Journal
+
+One file per design decision: the problem, every option with its numbers, and what failed. An entry is true of the commit that it names,
+and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has one file per fault.
+
+## Start here
+
+- [Where the time goes](time-table.md)
+- [Measuring a run against its limit](measuring.md)
+- [Design review](design-review.md)
+- [Where the documents contradicted each other or the brief](contradictions.md)
+- [The baseline](baseline.md)
+- [The textbook design, and fixed against adaptive quorums](textbook-design.md)
+
+## Protocol
+
+- [Beacon: a threshold signature of the header that holds the commitment](beacon.md)
+- [Quorum: adaptive, over one ranking](quorum.md)
+- [Votes: BLS aggregates in G1, verified as sums](aggregation.md)
+- [Vote signatures](vote-signatures.md)
+- [Capture, grinding and churn: the shipped design beside naive ones](capture-and-grinding.md)
+- [Protocol version 2: versioned rules, invites and a redacted log](protocol-version-2.md)
+- [One gateway's word, rules version 3 and replacing the CA](one-gateway.md)
+- [Generating and resharing the beacon key](key-ceremony.md)
+- [Pools of 40,000 and 400,000 nodes](large-pools.md)
+
+## Scheduling and delivery
+
+- [What a node promises](node-backlog.md)
+- [One scheduler, and shared failure reports](scheduler.md)
+- [Scheduling under load](scheduling.md)
+- [The executor](executor.md)
+- [Overload](overload.md)
+- [Hedging and batch sizes](hedging-and-batching.md)
+- [Batch slots](batch-slots.md)
+- [Takeover and readiness](takeover.md)
+- [Activation caches](caches.md)
+- [Gateway egress](gateway-egress.md)
+- [Distant volunteers](wide-area.md)
+- [The cost of node connections](connections.md)
+
+## Ledger, log and storage
+
+- [The archive as its own process: plan](archive-process.md)
+- [How gateways and signers replicate the ledger](replicas.md)
+- [The disk, catch-up time and CPU of a replica](replica-cost.md)
+- [The cost of a round, a catch-up, an audit and a large store](round-cost.md)
+- [Erasure, backups and corruption](erasure.md)
+- [The ordered log](log.md)
+- [Rights in the log, and revocation](log-access.md)
+- [One failover layer, and the cost of an append](log-failover.md)
+- [Trims, shares and erasure in the log](log-shares.md)
+- [The log's disk use](log-size.md)
+
+## Gateways and tenants
+
+- [The gateways' work per request](gateway-cpu.md)
+- [Frontend processes](frontends.md)
+- [Another HTTP server for the frontends](http-servers.md)
+- [Light gateways](light-gateways.md)
+- [Scaling over machines](scale-out.md)
+- [Rate limits for many tenants](rate-limits.md)
+- [Network-wide API keys and rate limits](shared-tenants.md)
+- [Tenants in the log, and leases](tenant-leases.md)
+- [Request IDs for clients that choose none](derived-request-ids.md)
+
+## Nodes and models
+
+- [The integer engine](engine.md)
+- [The cost of a checker's task](node-cost.md)
+- [One segment in memory](segment-residency.md)
+- [Training the clause model](model.md)
+- [Pretrained transformers in integers](transformers.md)
+- [Pairs, windows and spans](model-inputs-and-outputs.md)
+
+## Clients and reviews
+
+- [What users wait for besides a request](user-waits.md)
+- [Contract review](review.md)
+- [Omitted text and guessed readings](omissions-and-guesses.md)
+- [Reviewing a room](rooms.md)
+- [Redaction](redaction.md)
+- [Browser verifier](browser-verifier.md)
+
+## Operation
+
+- [Deployment from an inventory, and rotation](deployment.md)
+- [The dashboard's diagnosis and history](dashboard.md)
+- [Starting 4,000 node processes](launcher.md)
+
+## Tests and measurements
+
+- [The deterministic simulator](simulator.md)
+- [Checking the promises from outside](fault-tests.md)
+- [Making the test suite pass every time](test-reliability.md)
+- [The load generator](load-generator.md)
+- [Site tests of version 1](version-1-site-tests.md)
+- [One-machine measurements of version 2](version-2-measurements.md)
