@@ -1,0 +1,93 @@
+# RoBERTa, XLM-R, MPNet and arithmetic version 2
+
+## Problem
+
+Only BERT and DistilBERT could be imported. The new families need two more tokenizers, and MPNet a bias
+on attention's scores. Spans also need each token's offsets, and more accurate logits than a pooled
+embedding does. The current figures are in [the guide](../docs/model-import.md#agreement). All times here
+are CPU times on an Ice Lake virtual machine whose cores were all busy.
+
+## Tokenizers
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Character classes | The import probes `tokenizers` with every code point. A node translates a text into class names, on which an ASCII pattern runs | `re`'s own classes, which follow the node's Unicode version |
+| BPE | A heap over a linked list | Rescanning the word after each merge, which is quadratic on 64 KiB of one letter |
+| Unigram scores | The library's doubles, only added and compared | Integers, which can break a tie differently from the library's rounded sums. Not built |
+| The bound on tokens | 7 per byte from version 2 on | 1 per byte: NFKC turns the 3 bytes of U+FDFA into 18 characters, so a gateway would have rejected honest workers |
+
+Two first attempts failed on the 30,000 strings of mixed scripts:
+
+- The probe for whitespace asked whether a character joins a tab on both sides. GPT-2's pattern splits
+  the last whitespace before a word off, so U+2029 and others were missed. One side suffices.
+- `tokenizers` normalizes a grapheme cluster of under 6 bytes by its shortest known prefix, and drops
+  the rest. Equal tokens therefore need Unicode's cluster rules. We left out those for Indic conjuncts
+  and emoji as too rare to matter, and 1 string differed. With them none does, also with a new seed.
+  The library does not expose the classes, so the probes detect whether a mark is dropped.
+
+XLM-R's offsets equal the library's on all clauses, but on only a third of the mixed strings. We did
+not classify the differences; ours always give a normalized character its whole cluster.
+
+## Accuracy
+
+| Change | MPNet: cosine on 20 sentences | NER: F1 on 1,000 clauses | Answers: equal on 1,000 |
+| --- | --- | --- | --- |
+| The arithmetic of version 1 | 0.9927 | | |
+| GELU's unit at most 2^-8 | 0.9970 | 0.9705 | 95.5% |
+| Exact softmax sum | | 0.9819 | 95.2% |
+| Rotated hidden values | 0.9989 | 0.9817 | 96.0% |
+
+The last two columns count near-ties, and their sampling errors are about 0.002 and 0.6
+points. On 500 other clauses the three rows gave NER a mean logit error of 0.0166, 0.0144 and 0.0127,
+and an F1 of 0.979, 0.981 and 0.985. Both targets are met with little margin.
+
+**GELU's unit.** A float simulation of every 8-bit rounding explained only a fifth of MPNet's error, and
+the first guesses, attention and the word embeddings, were wrong. Hidden values of up to 93, with a
+headroom of 3, made the int16 unit 1/64, in which GELU's many small negative values round to 0.
+
+**Softmax.** The mean error of an answer's logits grew from 0.10 to 0.25 with the length. Probabilities are bytes
+relative to the largest, so in a full window most are 0, and dividing by the sum of the bytes gave
+their share to the attention sink. In the simulation, for three pairs of 400 tokens:
+
+| Softmax | Its error alone | With all other roundings |
+| --- | --- | --- |
+| Version 1 | 0.267 | 0.243 |
+| The exact sum, with the values centered on their midrange | 0.119 | |
+| **The exact sum, with the values centered on their mean** | 0.024 | 0.080 |
+
+The exact sum needs a better exponential, because the old one never fell below 0.0007. Version 1 keeps
+the fault: plain BERT imports still use it, so that nodes of 0.4.0 can run them.
+
+**Rotation.** For NER, rounding the hidden values and the matrix after them was 45% of the variance.
+A Hadamard transform across vectors needs no shuffle and no scaling.
+
+| Values mixed | None | 8 | **16** | 32 |
+| --- | --- | --- | --- | --- |
+| Logit error of those two roundings | 0.0088 | 0.0062 | 0.0050 | 0.0050 |
+
+The first and last figures are the root of the sum of squares of separate runs. Rotating the state and
+the attention's output too left the total at 0.0104. Other failures: GPTQ's error feedback gained 3 to
+9%, and 12% with 100 more calibration clauses. Centering the word embeddings, a smaller headroom and other
+smoothing exponents changed less than the noise.
+
+## Speed
+
+On Ice Lake the engine was only as fast as OpenVINO for RoBERTa-base: 77 ms each. Time per clause relative to the old
+register tile, as the median over 24 or 39 clauses that alternate between the variants:
+
+| Tile: tokens by vectors | RoBERTa-base | MiniLM |
+| --- | --- | --- |
+| 8 by 2 | 1 | 1 |
+| 12 by 2 | 1.02 | |
+| 8 by 2, with weights prefetched into L1 | 0.98 | |
+| **6 by 4, as two panels of the same layout** | 0.83 | 0.93 |
+| The same with the L1 prefetch | 0.87 | 0.96 |
+
+Texts of 50 bytes gain 9%. The tile was not timed on Zen 5. For MiniLM with windows, a third of the time is
+outside the kernel: the interpreter runs with cold caches after each of the six calls. Skipping the last
+segment's tokenization and caching the scratch layout took the total from 1.62 to 1.55 times the kernel's,
+in single runs. One kernel call per span, and a compiled tokenizer, are the next steps.
+
+## DeBERTa
+
+Neither `microsoft/deberta-base` nor `microsoft/deberta-v3-base` could be downloaded, so it was not built.
