@@ -83,6 +83,11 @@ register tile, as the median over 24 or 39 clauses that alternate between the va
 | **6 by 4, as two panels of the same layout** | 0.83 | 0.93 |
 | The same with the L1 prefetch | 0.87 | 0.96 |
 
+With the new tile, the engine is 1.30 to 1.61 times as fast as OpenVINO for one text at a time. In batches it
+misses the target of 1.3 for the three base-sized models, at 1.13 to 1.25: OpenVINO gains from a batch, and
+our kernel, which runs one text at a time, does not. Stacking a batch's tokens for the weight matrices
+would read each panel once per batch. That is not built.
+
 Texts of 50 bytes gain 9%. The tile was not timed on Zen 5. For MiniLM with windows, a third of the time is
 outside the kernel: the interpreter runs with cold caches after each of the six calls. Skipping the last
 segment's tokenization and caching the scratch layout took the total from 1.62 to 1.55 times the kernel's,

@@ -48,7 +48,8 @@ blocks 0.11, of which 0.075 is the rounding of their hidden values. Two remedies
 
 ## Speed
 
-The figures are in [the guide](../docs/model-import.md#speed). One MiniLM segment of 66 tokens takes
+On Zen 5 the engine took 3.3 ms per clause for MiniLM-L6, 6.5 for E5-small, 11.2 for DistilBERT and 21.4
+for BERT-base: 1.7, 1.8, 1.3 and 1.4 times as fast as the faster of ONNX Runtime and OpenVINO. One MiniLM segment of 66 tokens takes
 785 µs at best, against 562 µs for its dot products. Removing one subroutine at a time gives:
 
 | Part | µs |
