@@ -4,8 +4,8 @@
 
 The first job runs on a local network, and its client and one gateway are each killed once. No
 network on one machine saturates the client, so the later jobs run against a replay of the first
-one's answers, repeated to make the job long. They verify each repetition anew. A second run with
-the same DIRECTORY has only the replays.
+one's answers, repeated to make the job long. A second run with the same
+DIRECTORY has only the replays.
 """
 
 import asyncio
@@ -158,7 +158,8 @@ def run_replays(directory, repetition_count):
         for label in ("infer", "resume"):
             measure_command(label, record_count, "infer", *options, "--output", output_path)
     options = ["--log", directory / "log", "--genesis", network / "genesis.json"]
-    measure_command("verify", record_count, "verify", output_path, *options)
+    # `verify` would remember the batches of an earlier repetition.
+    measure_command("verify", len(records), "verify", directory / "answers.jsonl.zst", *options)
     input_path.unlink()
 
 

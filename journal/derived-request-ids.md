@@ -39,7 +39,8 @@ would get 404 and might take that for success. So `id` is tried first, and a der
 ## Cost and remainder
 
 - Equal texts within a day are billed once, which the operator gives up.
-- Each call makes one read of its IDs before it submits them, and two more in the first 30 minutes of a day.
+- Each call makes one read of its IDs before it submits them, and two more in the first 30 minutes of a day. On 8 nodes and busy cores, the median
+  tensor call with derived IDs took 153 ms for one text, 257 ms for 64 and 2.03 s for 1,000, against 137 ms, 204 ms and 1.94 s with a `request_id` tensor.
 - A small call that shares a text with a queued bulk call waits for it. If the other call misses its deadline, both fail, at no cost.
 - A tensor call with an `id` reuses work only under that `id` and in that order.
 - If a gateway loses a model's nodes, it binds its waiting texts so that another can take them over. An outage that outlasts their deadline bills their refusal.

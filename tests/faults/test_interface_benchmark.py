@@ -13,4 +13,5 @@ def test_file_job_is_billed_once_although_its_client_and_a_gateway_are_killed(tm
     arguments = f"benchmarks.file_job {tmp_path} --nodes 12 --records 5000 --repetitions 2"
     output = subprocess.check_output([sys.executable, "-m", *arguments.split()], text=True)
     assert "5,000 billed for 5,000" in output
-    assert "verify: 10,000 in" in output
+    assert "resume: 10,000 in" in output
+    assert "verify: 5,000 in" in output

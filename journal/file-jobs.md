@@ -1,0 +1,66 @@
+# A file job in flat memory, on several cores
+
+## Problem
+
+The largest deals have 5.7 million clauses. In 0.4.0, `infer --file` kept every reply in memory (13.6 GiB for a million), wrote 4.5 kB for each, used one core
+and had a fixed window of 3,072 requests. `verify` used one core. Reading the code showed one more fault: the prefix of the generated IDs was recovered from
+the first saved reply, so a job that was killed before that billed its first window again.
+
+## Decisions
+
+| Question | Chosen | Rejected, on paper |
+| --- | --- | --- |
+| State for resumption | The output itself, as before, matched to the records in a temporary SQLite database | A saved offset: it fails once the input changes or a refusal is retried, and for the unordered outputs of 0.4.0. |
+| The prefix before the first reply | A small file beside the output | A hash of the output's path: deleting the output would then return the old model's answers. |
+| Order | Blocks are appended in order. Only a job with retried or moved records rewrites the file, in two sequential passes. | Seeking to each line: a shuffled input would decompress a whole frame per record. |
+| A kill in a write | One Zstandard frame per call. A torn frame is dropped, and its answers are read again at no charge. | One stream for the file, which cannot be appended to |
+| Several cores | Worker processes with a client each | A process pool for verification alone: the parent would still read and parse 90 MB a second, and fetch each worker's epochs. |
+| Window | The requests that finished in the last 2.5 s | Comparing latency with the fastest call: a resumption's free reads would collapse the window. |
+| Other fields | One member, `fields` | Top-level members: a column named `status` or `output` would collide with the certified ones. |
+
+## Measurements
+
+All are from a busy Ice Lake machine, with CUAD's clauses and the shipped model. `python -m benchmarks.file_job` runs a real job with two kills, and then replays its
+answers, because no network on one machine saturates the client. The three replaying servers share the client's 8 cores. Each row is one run, and memory is the PSS of all processes.
+
+| Version of the client | Records | Whole job, a second | While certifying | CPU ms each | Memory, MB |
+| --- | --- | --- | --- | --- | --- |
+| 6 workers that hold each call's lines; window up to 48,000 | 500,000 | 11,058 | about 14,500 | 0.404 | 678 |
+| 7 workers that compress lines on arrival and clear their caches; 28,000 | 500,000 | 12,087 | about 17,500 | 0.386 | 532 |
+| The same, on 2 cores | 5,700,000 | 4,659 | about 5,500 | 0.371 | 315 |
+| **6 workers, which a long job uses from its start; 24,000;** answers of 400 nodes | 600,000 | 11,563 | about 16,000 | 0.391 | 452 |
+| Resumption of that finished job, which verifies every reply | 600,000 | 8,521 | | 0.451 | 386 |
+
+Reading responses in parts of 64 KiB then took a worker with six calls from about 72 to 58 MB. We had suspected compressors in reference cycles, but releasing them changed nothing.
+The real jobs, of 100,000 records on 20 nodes and 60,000 on 400, were billed exactly once, and took 555 and 584 bytes of output per answer.
+
+| One answer's time, measured step by step | µs |
+| --- | --- |
+| Pairings: 16 ms a batch, and about 9 batches in a call of 1,000 | 145 |
+| Three Merkle paths and the output | 83 |
+| Decoding. Comparing the line with its re-encoding replaces a second parse for repeated names. | 33 |
+| Encoding, and Zstandard at level 2 (level 1: 649 bytes, 9 µs; level 2: 581, 11; level 3: 554, 16) | 23 |
+| The parent: reading and checking the input, then dispatch and output | 18 to 30, then 22 |
+
+**The aim of 20,000 a second on 8 cores is missed on this machine.** The CPU time would just allow it, but a seventh worker takes the job past 500 MB. The input is also checked
+on one core before anything is submitted, so that a bad line costs nothing. That is 29% of the replay's time, and about 8% at 4,400 answers a second. Batches of 256 would lower the pairings to about 80 µs.
+
+For 5.7 million distinct IDs, filling the index takes 113 CPU s, and matching them on resumption another 152 s, in 102 MB.
+
+## Verification
+
+The parent only splits lines, and workers verify blocks of 2,000. On 60,000 answers of 400 nodes and two cores, it took 14.8 and 9.7 s, alternated with 19.0 and 20.9 s for 0.4.0: 0.31 CPU ms an answer.
+A file of 5.7 million took the parent 99 CPU s and 131 MB. On 32 cores the workers would need about 55 s, so the parent should be the limit, at about 100 s. That is extrapolated.
+
+Our first figures, 0.17 to 0.24 ms, were wrong. The file repeated 100,000 answers, and the workers remembered their batches. The benchmark now verifies each answer once.
+`infer` clears its caches often enough that few batches are remembered.
+
+## Compressed responses
+
+| Bulk response, flushed every 50 lines | Bytes per answer | Frontend's µs |
+| --- | --- | --- |
+| Plain | 4,851 | |
+| `zstd`, level 1 | 724 | 9 to 11 |
+| `gzip`, level 1 | 1,130 | 44 to 50 |
+
+Many HTTP libraries ask for gzip by default, so the operator now pays its time for them. We kept it, because not every client has zstd.
