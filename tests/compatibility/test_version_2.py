@@ -1,6 +1,8 @@
 """Everything that release 0.2.0 stored opens, and its records get the same verdicts and headers."""
 
 import json
+from functools import reduce
+from operator import or_
 from typing import get_args
 
 import msgspec
@@ -19,7 +21,14 @@ from tests.system.helpers import (
 from venire.client.errors import AuthenticationError, PrunedError
 from venire.ledger.ledger import Ledger
 from venire.protocol.certificate import decode_reply
-from venire.protocol.entries import Entry, LoggedEntry, Version2Entry, decode_record
+from venire.protocol.entries import (
+    ChangePolicy,
+    Entry,
+    LoggedEntry,
+    Version2Entry,
+    Version3ChangePolicy,
+    decode_record,
+)
 from venire.protocol.policy import Genesis
 
 
@@ -38,7 +47,15 @@ def directory(tmp_path, monkeypatch):
 
 
 def test_released_entry_types_are_unchanged(directory):
-    assert describe_type(Version2Entry) == json.loads((directory / "entry-schema.json").read_text())
+    expected = json.loads((directory / "entry-schema.json").read_text())
+    # Before version 4, a policy is malformed unless these types decode it.
+    earlier_types = [
+        Version3ChangePolicy if item is ChangePolicy else item for item in get_args(Version2Entry)
+    ]
+    schema = json.dumps(describe_type(reduce(or_, earlier_types)))
+    assert json.loads(schema.replace("Version3", "")) == expected
+    current = describe_type(Version2Entry)
+    assert current | {"ModelProfile": expected["ModelProfile"]} == expected
 
 
 def check_released_logs(path):

@@ -387,7 +387,7 @@ def _get_first_version(entry: Entry) -> int:
     return 1 if isinstance(entry, Version2Entry) else 3
 
 
-class _Version3ChangePolicy(ChangePolicy, frozen=True, tag="change_policy"):
+class Version3ChangePolicy(ChangePolicy, frozen=True, tag="change_policy"):
     policy: Version3Policy
 
 
@@ -397,9 +397,7 @@ def _is_earlier_record(entry: Entry, data: bytes) -> bool:
         return isinstance(entry, Version2Entry)
     # The record may have a field of version 4 that a repeated key overrides.
     try:
-        msgspec.msgpack.decode(
-            data[len(_RECORD_PREFIX) :], type=tuple[_Version3ChangePolicy, bytes]
-        )
+        msgspec.msgpack.decode(data[len(_RECORD_PREFIX) :], type=tuple[Version3ChangePolicy, bytes])
     except msgspec.DecodeError:
         return False
     return True

@@ -48,10 +48,10 @@ Count: TypeAlias = Annotated[int, Meta(ge=1, le=2**16)]
 _LABEL_COUNTS: Final = {"embedding": 0, "ranking": 1, "answer": 2}
 
 
-class ModelProfile(Record, frozen=True, kw_only=True, omit_defaults=True):
-    """The output and the resources of a model whose cost depends on a text's token count."""
+class Version3ModelProfile(Record, frozen=True, kw_only=True):
+    """The fields and the output kinds of a profile before rules version 4."""
 
-    output_kind: OutputKind
+    output_kind: PlainOutputKind
     # The number of logits, or of an embedding's dimensions.
     output_count: Count
     min_confidence_percent: Annotated[int, Meta(ge=1, le=100)]
@@ -63,6 +63,12 @@ class ModelProfile(Record, frozen=True, kw_only=True, omit_defaults=True):
     weights_size_bytes: Uint
     # An engine's weights, and the scratch memory of one thread for the longest text.
     memory_size_bytes: Uint
+
+
+class ModelProfile(Version3ModelProfile, frozen=True, kw_only=True, omit_defaults=True):
+    """The output and the resources of a model whose cost depends on a text's token count."""
+
+    output_kind: OutputKind  # type: ignore[assignment]
     # With 1, the model reads a `ModelInput` in windows of `max_token_count` tokens. That requires
     # `rules_version` 4. No encoding states the default, because the earlier rules reject the name.
     input_format: Literal[1] | UnsetType = UNSET

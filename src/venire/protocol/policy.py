@@ -18,7 +18,7 @@ from venire.protocol.limits import (
     MAX_SIGNER_COUNT,
     SEGMENT_COUNT,
 )
-from venire.protocol.manifest import ModelManifest, ModelProfile, PlainOutputKind
+from venire.protocol.manifest import ModelManifest, Version3ModelProfile
 from venire.protocol.strict_json import decode_strict_json
 
 # In a request, it stands for the tenant's default model, unless the policy gives a model this name.
@@ -121,22 +121,20 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
         return [range(start, start + span) for start in range(0, SEGMENT_COUNT, span)]
 
 
-class _Version3Profile(ModelProfile, frozen=True, kw_only=True):
-    output_kind: PlainOutputKind
+class Version3ModelManifest(ModelManifest, frozen=True):
+    profile: Version3ModelProfile | None = None  # type: ignore[assignment]
 
-    def __post_init__(self) -> None:
-        if self.input_format:
-            raise ValueError("input_format requires rules_version 4")
-
-
-class _Version3Manifest(ModelManifest, frozen=True):
-    profile: _Version3Profile | None = None
+    @property
+    def has_windows(self) -> bool:
+        return False
 
 
 class Version3Policy(Policy, frozen=True, kw_only=True):
     """Decodes exactly the policies that the release of rules version 3 decodes."""
 
-    models: Annotated[tuple[_Version3Manifest, ...], Meta(min_length=1, max_length=MAX_MODEL_COUNT)]
+    models: Annotated[
+        tuple[Version3ModelManifest, ...], Meta(min_length=1, max_length=MAX_MODEL_COUNT)
+    ]
 
 
 class Genesis(Record, frozen=True, kw_only=True):
