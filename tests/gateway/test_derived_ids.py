@@ -4,6 +4,7 @@ import pytest
 
 from tests.gateway.test_admission import block_tasks
 from tests.gateway.test_light import call_gateway
+from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.gateway.test_usage import erase_request, network, read_request_count  # noqa: F401
 from tests.simulation.clients import TENANT
 from venire.feed.errors import PrunedError, UnavailableError
@@ -123,6 +124,15 @@ def test_text_that_was_refused_under_its_own_id_gets_no_second_one(network):  # 
     assert cluster.loop.run_until(call.done, timeout_s=30)
     assert isinstance(call.exception(), HttpError)
     assert call.exception().status == 504
+
+
+def test_call_beyond_the_rate_limit_takes_no_read_tokens():
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, requests_per_minute=60)
+        call = start_batch(cluster, list(map(str, range(700))))
+        assert cluster.loop.run_until(call.done, timeout_s=30)
+        assert "split it" in str(call.exception())
+        assert len(wait_for_ids(cluster, start_batch(cluster))) == len(TEXTS)
 
 
 def test_id_depends_on_the_credential_and_the_model():

@@ -154,8 +154,8 @@ class RequestClient:
     def read_replies(
         self, tenant: Tenant, request_ids: Sequence[str]
     ) -> AsyncGenerator[ItemResults, None]:
-        """Yield the present state of each request."""
-        return self._exchange_calls(tenant, request_ids, 0)
+        """Yield the state of each ID of a reusable call. Only its submissions take tokens."""
+        return self._exchange_calls(tenant, request_ids, 0, is_reusable=True)
 
     async def erase_request(self, tenant: Tenant, request_id: str) -> None:
         request_key = compute_request_key(tenant.tenant_id, request_id)
@@ -239,7 +239,8 @@ class RequestClient:
     ) -> _Item:
         tenant_id, call_id = tenant.tenant_id, self._backend.create_call_id()
         if isinstance(value, str):
-            read = Read(call_id, tenant_id, compute_request_key(tenant_id, value), is_waiting)
+            key = compute_request_key(tenant_id, value)
+            read = Read(call_id, tenant_id, key, is_waiting, is_repeated=options.is_reusable)
             return _Item(index, value, None, read)
         value.check_limits()
         model_input = value.get_input()
