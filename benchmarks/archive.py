@@ -28,7 +28,7 @@ from venire.client.config import load_client_config
 from venire.cluster.bench.texts import derive_text, generate_texts
 from venire.cluster.launcher import LocalCluster
 
-PEAK_RATE = 500  # Submissions a second.
+PEAK_RATE = 500  # Submissions a second, and the calls that one process offers.
 TIMEOUT_S = 2.0
 LEDGER_GATEWAY_COUNT = 3
 BULK_SIZE = 250
@@ -136,13 +136,16 @@ def main():
 @click.option("--duration", "duration_s", default=10.0)
 def measure_lookups(directory, answer_count, rates, submission_rate, duration_s):
     """Offer Zipf-distributed lookups beside the peak, both open loop."""
-    with run_cluster(directory) as cluster, ProcessPoolExecutor(max(rates) // 1000 + 2) as pool:
+    with (
+        run_cluster(directory) as cluster,
+        ProcessPoolExecutor(max(rates) // PEAK_RATE + 2) as pool,
+    ):
         start_load = partial(
             pool.submit, run_coroutine, offer_load, load_client_config(cluster.config_path)
         )
         start_load(submission_rate, 3, 0).result()
         for rate in rates:
-            count, start_s = -(-rate // 1000), read_loop_time_s(cluster)
+            count, start_s = -(-rate // PEAK_RATE), read_loop_time_s(cluster)
             submissions = start_load(submission_rate, duration_s, 0)
             lookups = [start_load(rate / count, duration_s, answer_count) for _ in range(count)]
             click.echo(
