@@ -31,6 +31,24 @@ Ice Lake core whose neighbors were busy, from one or two runs each. Totals vary 
 Takeover became dearer for bulk calls. It now reads two rows per round. The old sample of keys looked cheap because the feed had already
 paid for expanding the round's outcomes, which nothing does any more. The sum of the two fell.
 
+## With real processes
+
+`benchmarks.archive` ran on one AMD EPYC machine of 32 cores, three times for each version in alternation. The new version also has the ledger's and the nodes'
+changes of the same time, so these are not the gains of this entry alone. The load checks each lookup's status and text, but verifies no certificate.
+
+| Load | 0.4.0 | New |
+| --- | --- | --- |
+| Bulk calls through 6 light gateways, 12 nodes, span 6, 8 s: µs per answer of a ledger gateway's loop | 104, 107, 114 | 71, 74, 80 |
+| Its answers a minute, closed loop; the ledger gateways' loops were under half full | 241,000 to 272,000 | 279,000 to 324,000 |
+| Zipf lookups of 100,000 answers beside the peak, 512 nodes, 6 s each from a cold cache: answered at 1,000 a second | 70 to 87% | 100%, p99 76 to 82 ms |
+| At 2,000 | 53 to 81% | 100%, p99 36, 61 and 1,659 ms |
+| At 3,000 | 63 to 75% | 52, 84 and 100% |
+| At 4,000 | 50 to 55% | 68 to 71% |
+
+So lookups miss the aim of 5,000 a second. The loops were at about 0.7 cores, of which the peak takes most, and a lookup that misses the cache costs most of a millisecond.
+Past the limit, lookups queue instead of being rejected. The clients then time out and reconnect, and submissions suffer too, in both versions: 79 to 99% were answered at 4,000.
+The next steps are a quick 429 for a standing queue of reads, and cold reads in other processes.
+
 ## The origin's own answers
 
 Serving the light gateway's answers was two thirds of its source's work: three RocksDB reads, an HMAC, a decryption, three paths, and 4 kB over TLS.

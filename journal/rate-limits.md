@@ -58,7 +58,15 @@ A model that tested it independently found that. In the simulator, with 3 gatewa
 
 ## Results
 
-With real processes on 8 overloaded cores, the 1,000 tenants cost 0.03 rounds per request with limits and 0.06 without (one run).
+1,000 tenants send 500 requests a second together, for 5 s without limits and then 12 s with a limit of 100 a minute. Real processes with 20 nodes ran on one
+AMD EPYC machine of 32 cores, three times for each version in alternation.
+
+| Version | Rounds per request: no limits; limits | p50 in ms: no limits; limits |
+| --- | --- | --- |
+| 0.4.0 | 0.11 to 0.12; 1.02 to 1.05 | 147 to 156; 198 to 225 |
+| Holds | 0.12 to 0.13; 0.12 to 0.13 | 143 to 144; 135 to 140 |
+
+Both certified every request there. The 44% was measured on 8 cores, which I did not repeat on idle ones.
 
 In the simulator (`tests/gateway/test_rate_limits.py`), 300 tenants cost each gateway 3 entries in 9 s, and none of 900 requests waited.
 In 40 seeds of 30 s with crashes, pauses, partitions and log faults on 5 gateways, no burst exceeded 121 at a limit of 120. The test allows that one token for the gateways' estimates of log time.
