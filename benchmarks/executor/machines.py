@@ -1,4 +1,4 @@
-"""Models of cores, links and nodes in virtual time, with the costs of the journal."""
+"""Models of cores and links in virtual time, with the costs of the journal."""
 
 import heapq
 import math
@@ -29,15 +29,23 @@ class Clock:
 class Machine:
     """Each job joins the shorter of two random run queues, which are served round-robin."""
 
-    def __init__(self, clock, random, core_count):
-        self._clock, self._random = clock, random
+    def __init__(self, clock, random, core_count, speed):
+        self._clock, self._random = clock, random.random
         self._queues = [deque() for _ in range(core_count)]
+        self._current_queue = None
+        self.speed = speed
 
     def run_job(self, cost_ms, function, *arguments):
-        queue = min(self._random.choices(self._queues, k=2), key=len)
-        queue.append([cost_ms, function, arguments])
-        if len(queue) == 1:
+        queues, random = self._queues, self._random
+        first, second = queues[int(random() * len(queues))], queues[int(random() * len(queues))]
+        queue = first if len(first) <= len(second) else second
+        queue.append([cost_ms / self.speed, function, arguments])
+        if len(queue) == 1 and queue is not self._current_queue:
             self._start_slice(queue)
+
+    def continue_job(self, cost_ms, function, *arguments):
+        """Keep the core of the job whose function is being called."""
+        self._current_queue.appendleft([cost_ms / self.speed, function, arguments])
 
     def _start_slice(self, queue):
         self._clock.call_later(min(queue[0][0], _SLICE_MS), self._end_slice, queue)
@@ -47,10 +55,25 @@ class Machine:
         job[0] -= _SLICE_MS
         if job[0] > 0:
             queue.append(job)
+        else:
+            self._current_queue = queue
+            job[1](*job[2])
+            self._current_queue = None
         if queue:
             self._start_slice(queue)
-        if job[0] <= 0:
-            job[1](*job[2])
+
+
+class DedicatedMachine:
+    """One node's own, on which messages never wait for a core."""
+
+    def __init__(self, clock, speed):
+        self._clock = clock
+        self.speed = speed
+
+    def run_job(self, cost_ms, function, *arguments):
+        self._clock.call_later(cost_ms / self.speed, function, *arguments)
+
+    continue_job = run_job
 
 
 class Link:
@@ -81,13 +104,3 @@ class Site:
         if random.random() > (1 - self.loss_rate) ** packet_count:
             round_trip_count += random.choice((1, 1, 2))
         return round_trip_count * (self.round_trip_ms + random.random() * self.jitter_ms)
-
-
-@dataclass(eq=False)
-class Node:
-    public_key: bytes
-    site: Site
-    machine: Machine
-    is_slow: bool
-    is_dishonest: bool
-    resume_time_ms: float = 0.0

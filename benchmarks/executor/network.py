@@ -1,192 +1,230 @@
 """Production executors on modeled nodes and a modeled log. Nothing is signed or verified."""
 
 from collections import Counter
-from functools import lru_cache
+from dataclasses import dataclass
 from hashlib import sha256
-from itertools import count
+from itertools import cycle
 from random import Random
 from types import SimpleNamespace
 
-from benchmarks.executor.machines import Clock, Link, Machine, Node, Site
+from benchmarks.executor.cases import MODELS
+from benchmarks.executor.clients import Clients
+from benchmarks.executor.machines import Clock, DedicatedMachine, Link, Machine, Site
+from benchmarks.executor.nodes import SIGNATURE, Node
 from tests.support.fakes import FAKE_MANIFEST
 from tests.support.keys import NetworkKeys
 from venire.gateway.executor import effects
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
-from venire.gateway.executor.fair_queue import FlowKey
-from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.signatures import aggregate_votes
 from venire.protocol.entries import Commit, LoggedEntry
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
-from venire.protocol.limits import RULES_VERSION, SEGMENT_COUNT
-from venire.protocol.messages import Claim, Decline, Vote
-from venire.protocol.requests import build_activation_tree
+from venire.protocol.messages import Task
+from venire.protocol.policy import ModelSettings
 from venire.tenancy.keyring import Keyring
 
-MODEL_ID = FAKE_MANIFEST.compute_model_id()
 _NEAR_SITES = [Site(0.05, 0, 0)]
 _WIDE_AREA_SITES = [Site(15, 5, 0), Site(80, 15, 0.002), Site(200, 30, 0.005)]
-_OUTPUT_SIZES = [1536] * (SEGMENT_COUNT - 1) + [FAKE_MANIFEST.output_size_bytes]
 _COMPRESSION_RATIO = 0.76
-_SIGNATURE = bytes(48)
+_FAULT_START_MS = 2_000
+_FLOOD_INTERVAL_MS = 1_000
+_TIMER_INTERVAL_MS = 3
 
 
-@lru_cache(256)
-def _compute_root(keyed_salts, size_bytes):
-    outputs = [bytes(size_bytes)] * len(keyed_salts)
-    return build_activation_tree(keyed_salts=keyed_salts, activations=outputs).root
-
-
-def _build_reply(task):
-    size_bytes = _OUTPUT_SIZES[task.segment_index]
-    if task.draw:
-        return Vote(task.task_id, _compute_root(task.keyed_salts, size_bytes), 2 * _SIGNATURE)
-    return Claim(task.task_id, bytes(size_bytes * len(task.inputs)), _SIGNATURE)
+@dataclass(eq=False)
+class Gateway:
+    gateway_name: str
+    executor: Executor
+    relay: Link
 
 
 class ModeledNetwork:
-    def __init__(self, options):
-        self._options = options
-        self.clock, self.random = Clock(), Random(options.seed)
-        # The arrivals must not depend on the rules that are compared.
-        self.arrival_random = Random(options.seed + 1)
-        self.uplink = Link(options.uplink_mbit_s)
-        self.has_turned = False
+    def __init__(self, case):
+        self.case = case
+        self.clock, self.random = Clock(), Random(case.seed)
+        self.start_ms = 1000 * case.warm_up_s
+        self.end_ms = self.start_ms + 1000 * case.duration_s
+        self.uplink = Link(case.uplink_mbit_s)
         self.counts = Counter()
-        # (tenant ID, start time, outcome, latency) of each request.
-        self.results = []
-        self._open_requests = {}
-        self._sequence = count()
-        self._machine = Machine(self.clock, self.random, options.cores) if options.cores else None
-        self._nodes = {
-            node.public_key: node for node in map(self._create_node, range(options.nodes))
-        }
+        self._commit_time_ms = 0.0
+        noise = [self.random.lognormvariate(-0.011, 0.15) for _ in range(10_007)]
+        self.draw_noise = cycle(noise).__next__
+        models = [MODELS[load.model] for load in case.loads]
+        self.models = {model.manifest.compute_model_id(): model for model in models}
+        # Steps matter only where a task can overtake another, and they slow the benchmark down.
+        self.step_ms = 20.0 if len(self.models) > 1 or case.flood_share else 1e6
+        self.machines = [
+            Machine(self.clock, self.random, case.core_count, self._draw_speed())
+            for _ in range(case.machine_count)
+        ]
+        nodes = list(map(self._create_node, range(case.node_count)))
+        self.nodes = {node.public_key: node for node in nodes}
         keys = NetworkKeys(
             FAKE_MANIFEST,
-            planned_size=options.nodes,
-            gateway_count=options.gateways,
-            rules_version=RULES_VERSION,
+            planned_size=case.node_count,
+            gateway_count=case.gateway_count,
+            models=tuple(model.manifest for model in self.models.values()),
+            model_settings=tuple(
+                ModelSettings(model_id, segments_per_committee=model.span)
+                for model_id, model in self.models.items()
+            ),
         )
-        self._epoch = Epoch(1, self._nodes, keys.genesis.policy)
-        self.executors = [self._create_executor(spec.name) for spec in self._epoch.policy.gateways]
-        self._relays = {executor: Link(14_000) for executor in self.executors}
-        self._pause_node(list(self._nodes.values()))
-        self._run_maintenance()
+        self._epoch = Epoch(1, self.nodes, keys.genesis.policy)
+        self.gateways = []
+        self.clients = Clients(self)
+        self.gateways += [self._create_gateway(spec.name) for spec in self._epoch.policy.gateways]
+        if case.paused_share:
+            self._pause_node(nodes)
+        if case.crash_period_s:
+            self.clock.call_later(self.start_ms + _FAULT_START_MS, self._crash_nodes, nodes)
+        if case.flood_share:
+            self.clock.call_later(self.start_ms, self._flood_nodes, Gateway("hostile", None, None))
+        self._exchange_reports()
 
-    def submit_request(
-        self, label, *, tenant_id=None, text_size=400, timeout_ms=10_000, is_bulk=False
-    ):
-        index, now_ms = next(self._sequence), self.clock.now_ms
-        scheduler = self.arrival_random.choice(self.executors).scheduler
-        flow_key = FlowKey(tenant_id or label, MODEL_ID, is_bulk)
-        if scheduler.is_queue_full(flow_key, binding_timeout_ms=None):
-            self.results.append((label, now_ms, "rejected", 0))
+    def send_reply(self, gateway, node, reply, delay_ms=0.0):
+        if gateway.executor is None:
             return
-        key = index.to_bytes(32)
-        request = Request(
-            key=key,
-            salt=key,
-            input_commitment=key,
-            text=bytes(text_size),
-            deadline_ms=round(now_ms + timeout_ms),
-            **flow_key._asdict(),
-        )
-        self._open_requests[key] = label, request
-        scheduler.add_request(request, now_ms)
-        self.clock.call_later(
-            UNBOUND_TIME_SHARE * timeout_ms, self._shed_request, scheduler, request
-        )
+        size_bytes = 200 + _COMPRESSION_RATIO * len(getattr(reply, "outputs", b""))
+        delay_ms += node.site.draw_transfer_time_ms(size_bytes, self.random) + self.random.random()
+        delay_ms += size_bytes / 125 / (50 if self.case.is_wide_area else 3_000)
+        arguments = (gateway, Executor.handle_reply, node.public_key, reply)
+        self.clock.call_later(delay_ms, self._call_executor, *arguments)
 
-    def _shed_request(self, scheduler, request):
-        if request.is_active:
-            scheduler.remove_requests([request.key])
-            self._record_outcomes([request.key], "shed")
-
-    def _run_maintenance(self):
-        names = [spec.name for spec in self._epoch.policy.gateways]
-        reports = {
-            name: item.detector.build_report()
-            for name, item in zip(names, self.executors, strict=True)
-        }
-        for name, executor in zip(names, self.executors, strict=True):
-            others = {key: report for key, report in reports.items() if key != name}
-            self.clock.call_later(50, executor.handle_failure_reports, others)
-            now_ms, scheduler = self.clock.now_ms, executor.scheduler
-            for request in scheduler.list_excess_requests(log_time_ms=now_ms, now_ms=now_ms):
-                self._shed_request(scheduler, request)
-        self.clock.call_later(100, self._run_maintenance)
+    def _draw_speed(self):
+        return self.random.lognormvariate(0, self.case.speed_sigma) / self.case.slowdown
 
     def _create_node(self, index):
-        options, random = self._options, self.random
+        machines = self.machines
         return Node(
+            self,
             sha256(index.to_bytes(4)).digest() * 3,
-            random.choice(_WIDE_AREA_SITES if options.wide_area else _NEAR_SITES),
-            self._machine or Machine(self.clock, random, 1),
-            is_slow=options.varied and index % 3 == 0,
-            is_dishonest=index % 5 == 0,
+            self.random.choice(_WIDE_AREA_SITES if self.case.is_wide_area else _NEAR_SITES),
+            machines[index // 5 % len(machines)]
+            if machines
+            else DedicatedMachine(self.clock, self._draw_speed()),
+            is_dishonest=index % 5 == 0 and self.case.strategy != "none",
         )
 
-    def _create_executor(self, name):
+    def _create_gateway(self, name):
         identity = GatewayIdentity(name, bytes(32), Keyring(bytes(32), self.random.randbytes))
         executor = Executor(identity, self._epoch, random=self.random, now_ms=0)
-        for key, node in self._nodes.items():
-            connection = NodeConnection(
-                model_ids=[MODEL_ID], invite_key=key, round_trip_ms=node.site.round_trip_ms
-            )
-            executor.detector.set_connection(key, connection, 0)
-        self._sign_round(executor, None)
-        self.clock.call_later(3 * self.random.random(), self._run_timer, executor)
-        return executor
+        gateway = Gateway(name, executor, Link(14_000))
+        for node in self.nodes.values():
+            self._connect_node(gateway, node)
+        self._sign_round(gateway, None)
+        self.clock.call_later(_TIMER_INTERVAL_MS * self.random.random(), self._run_timer, gateway)
+        return gateway
+
+    def _connect_node(self, gateway, node):
+        connection = NodeConnection(
+            model_ids=list(self.models),
+            invite_key=node.public_key,
+            round_trip_ms=node.site.round_trip_ms,
+        )
+        gateway.executor.detector.set_connection(node.public_key, connection, self.clock.now_ms)
 
     def _pause_node(self, nodes):
-        """Keep 5% of the nodes paused."""
-        random = self.random
-        duration_ms = (
-            100 * 600 ** random.random() if self._options.varied else random.uniform(1e3, 1e4)
+        duration_ms = self.random.uniform(1e3, 1e4)
+        self.random.choice(nodes).resume_time_ms = self.clock.now_ms + duration_ms
+        interval_ms = duration_ms / (self.case.paused_share * len(nodes))
+        self.clock.call_later(interval_ms, self._pause_node, nodes)
+
+    def _crash_nodes(self, nodes):
+        period_ms = 1000 * self.case.crash_period_s
+        for node in self.random.sample(nodes, len(nodes) // 3):
+            self._set_killed(node, True)
+            self.clock.call_later(period_ms / 2, self._set_killed, node, False)
+        self.clock.call_later(period_ms, self._crash_nodes, nodes)
+
+    def _flood_nodes(self, gateway):
+        model_id, model = next(iter(self.models.items()))
+        task = Task(
+            task_id=0,
+            sent_ms=self.clock.now_ms,
+            ttl_ms=_FLOOD_INTERVAL_MS,
+            model_id=model_id,
+            segment_index=0,
+            draw=None,
+            keyed_salts=(bytes(64),),
+            inputs=(b"text",)
+            * round(self.case.flood_share * _FLOOD_INTERVAL_MS / model.segment_ms),
         )
-        random.choice(nodes).resume_time_ms = self.clock.now_ms + duration_ms
-        self.clock.call_later(duration_ms / (0.05 * len(nodes)), self._pause_node, nodes)
+        for node in self.nodes.values():
+            delay_ms = _FLOOD_INTERVAL_MS * self.random.random()
+            self.clock.call_later(
+                delay_ms, node.receive_task, gateway, task, task.sent_ms + delay_ms
+            )
+        self.clock.call_later(_FLOOD_INTERVAL_MS, self._flood_nodes, gateway)
 
-    def _run_timer(self, executor):
-        self._perform_effects(executor, executor.handle_timer(now_ms=self.clock.now_ms))
-        self.clock.call_later(3, self._run_timer, executor)
+    def _set_killed(self, node, is_killed):
+        node.is_killed = is_killed
+        for gateway in self.gateways:
+            if is_killed:
+                gateway.executor.detector.remove_connection(node.public_key)
+            else:
+                self._connect_node(gateway, node)
 
-    def _call_executor(self, executor, method, *arguments):
-        self._perform_effects(executor, method(executor, *arguments, now_ms=self.clock.now_ms))
+    def _exchange_reports(self):
+        reports = {
+            gateway.gateway_name: gateway.executor.detector.build_report()
+            for gateway in self.gateways
+        }
+        for gateway in self.gateways:
+            others = {name: item for name, item in reports.items() if name != gateway.gateway_name}
+            self.clock.call_later(50, gateway.executor.handle_failure_reports, others)
+        self.clock.call_later(100, self._exchange_reports)
 
-    def _perform_effects(self, executor, results):
-        for effect in results:
+    def _run_timer(self, gateway):
+        self._call_executor(gateway, Executor.handle_timer)
+        self.clock.call_later(_TIMER_INTERVAL_MS, self._run_timer, gateway)
+
+    def _call_executor(self, gateway, method, *arguments):
+        for effect in method(gateway.executor, *arguments, now_ms=self.clock.now_ms) or ():
             match effect:
                 case effects.SendTask():
-                    self._send_task(executor, effect.task, effect.public_keys)
+                    self._send_task(gateway, effect.task, effect.public_keys)
                 case effects.SendPings():
-                    self._send_pings(executor, effect.public_keys)
+                    self._send_pings(gateway, effect.public_keys)
                 case effects.RunJob():
-                    result = _SIGNATURE if effect.function is aggregate_votes else []
-                    arguments = (executor, Executor.handle_job_result, effect.job_id, result)
+                    result = SIGNATURE if effect.function is aggregate_votes else []
+                    arguments = (gateway, Executor.handle_job_result, effect.job_id, result)
                     self.clock.call_later(3, self._call_executor, *arguments)
                 case effects.AppendEntry():
-                    delay_ms = 13 if isinstance(effect.entry, Commit) else 20
-                    delay_ms *= self.random.lognormvariate(0, 0.25)
-                    self.clock.call_later(delay_ms, self._sign_round, executor, effect.entry)
+                    self._append_entry(gateway, effect.entry)
                 case effects.BatchReport():
                     self._record_batch(effect)
 
-    def _record_batch(self, report):
-        """The operator's processes use the same machine, spread over the next 100 ms."""
-        self.counts.update(batches=1, requests=report.request_count, asked=sum(report.asked_counts))
-        self.counts.update(report.stage_durations_ms)
-        cost_ms = 170 + 1.8 * report.request_count
-        self.counts["cpu_ms"] += cost_ms
-        for _ in range(
-            round(cost_ms / 3) if self._machine and not self._options.separate_operator else 0
-        ):
-            self.clock.call_later(100 * self.random.random(), self._machine.run_job, 3, int)
+    def _append_entry(self, gateway, entry):
+        delay_ms = (13 if isinstance(entry, Commit) else 20) * self.random.lognormvariate(0, 0.25)
+        delay_ms += self.case.log_delay_ms * self.random.random()
+        if isinstance(entry, Commit):
+            self._commit_time_ms = (
+                max(self._commit_time_ms, self.clock.now_ms) + self.case.commit_ms
+            )
+            delay_ms += self._commit_time_ms - self.case.commit_ms - self.clock.now_ms
+        stalled_ms = self.clock.now_ms - self.start_ms - _FAULT_START_MS
+        if 0 <= stalled_ms < 1000 * self.case.stall_s:
+            delay_ms += 1000 * self.case.stall_s - stalled_ms
+        self.clock.call_later(delay_ms, self._sign_round, gateway, entry)
 
-    def _sign_round(self, executor, entry):
-        header = SimpleNamespace(time_ms=self.clock.now_ms, dishonest_count=len(self._nodes) // 5)
+    def _record_batch(self, report):
+        """The operator's work is spread over the next 100 ms."""
+        self.counts.update(
+            report.stage_durations_ms,
+            batches=1,
+            requests=report.request_count,
+            committees=len(report.asked_counts),
+            asked=sum(report.asked_counts),
+            signers=sum(report.signer_counts),
+        )
+        cost_ms = 170 + 1.8 * report.request_count
+        for _ in range(round(cost_ms / 3) * self.case.has_shared_operator):
+            self.clock.call_later(100 * self.random.random(), self.machines[0].run_job, 3, int)
+
+    def _sign_round(self, gateway, entry):
+        header = SimpleNamespace(time_ms=self.clock.now_ms, dishonest_count=len(self.nodes) // 5)
         request_keys = getattr(entry, "request_keys", ())
         summary = RoundSummary(
             SignedHeader(header, self.random.randbytes(48)),
@@ -195,68 +233,23 @@ class ModeledNetwork:
             [entry.commitment] if isinstance(entry, Commit) else [],
             request_keys,
         )
-        self._record_outcomes(request_keys, "certified")
-        self._call_executor(executor, Executor.handle_round, summary)
+        self.clients.record_outcomes(request_keys, is_certified=True)
+        self._call_executor(gateway, Executor.handle_round, summary)
 
-    def _record_outcomes(self, request_keys, outcome):
-        for key in filter(self._open_requests.__contains__, request_keys):
-            label, request = self._open_requests.pop(key)
-            start_ms = request.arrival_time_ms
-            self.results.append((label, start_ms, outcome, self.clock.now_ms - start_ms))
-
-    def _send_pings(self, executor, public_keys):
-        def deliver_reply(public_key):
-            executor.handle_ping_reply(public_key, now_ms=self.clock.now_ms)
-
-        for node in map(self._nodes.get, public_keys):
-            if self._get_strategy(node) != "withhold":
+    def _send_pings(self, gateway, public_keys):
+        for node in map(self.nodes.get, public_keys):
+            if node.get_strategy() != "withhold" and not node.is_killed:
                 delay_ms = max(node.resume_time_ms - self.clock.now_ms, node.site.round_trip_ms)
-                self.clock.call_later(delay_ms, deliver_reply, node.public_key)
+                arguments = (gateway, Executor.handle_ping_reply, node.public_key)
+                self.clock.call_later(delay_ms, self._call_executor, *arguments)
 
-    def _get_strategy(self, node):
-        return self._options.strategy if node.is_dishonest and self.has_turned else None
-
-    def _send_task(self, executor, task, public_keys):
-        now_ms, reply = self.clock.now_ms, _build_reply(task)
-        input_size = sum(map(len, task.inputs))
-        size_bytes = 200 + _COMPRESSION_RATIO * input_size + 64 * len(task.inputs)
-        cost_ms = 0.7 + task.segment_count * (0.2 + 0.034 * len(task.inputs)) + input_size / 200e3
-        for node in map(self._nodes.get, public_keys):
+    def _send_task(self, gateway, task, public_keys):
+        now_ms = self.clock.now_ms
+        size_bytes = 200 + _COMPRESSION_RATIO * sum(map(len, task.inputs)) + 64 * len(task.inputs)
+        for node in map(self.nodes.get, public_keys):
             # A relay spends as long on a message as on 20 kB of it.
-            sent_ms = self._relays[executor].send_bytes(size_bytes + 20_000, now_ms)
+            sent_ms = gateway.relay.send_bytes(size_bytes + 20_000, now_ms)
             sent_ms = max(sent_ms, self.uplink.send_bytes(size_bytes, now_ms))
             start_ms = sent_ms + node.site.draw_transfer_time_ms(size_bytes, self.random)
             delay_ms = max(start_ms, node.resume_time_ms) - now_ms
-            self.clock.call_later(delay_ms, self._start_task, executor, node, task, reply, cost_ms)
-
-    def _start_task(self, executor, node, task, reply, cost_ms):
-        strategy = self._get_strategy(node)
-        if strategy in ("withhold", "answer-probes-only") or (
-            strategy == "intermittent" and self.clock.now_ms // 5_000 % 2
-        ):
-            return
-        if self.clock.now_ms > task.sent_ms + task.ttl_ms:
-            self._send_reply(executor, node, Decline(task.task_id), None)
-            return
-        cost_ms *= self._options.slowdown * self.random.lognormvariate(0, 0.15)
-        self.counts["cpu_ms"] += cost_ms
-        delayed_task = task if strategy == "delay" else None
-        node.machine.run_job(
-            cost_ms,
-            self.clock.call_later,
-            4 * cost_ms * node.is_slow,
-            self._send_reply,
-            executor,
-            node,
-            reply,
-            delayed_task,
-        )
-
-    def _send_reply(self, executor, node, reply, delayed_task):
-        size_bytes = 200 + _COMPRESSION_RATIO * len(getattr(reply, "outputs", b""))
-        delay_ms = node.site.draw_transfer_time_ms(size_bytes, self.random) + self.random.random()
-        delay_ms += size_bytes / 125 / (50 if self._options.wide_area else 3_000)
-        if delayed_task:
-            delay_ms += self.clock.now_ms - delayed_task.sent_ms + 6
-        arguments = (executor, Executor.handle_reply, node.public_key, reply)
-        self.clock.call_later(delay_ms, self._call_executor, *arguments)
+            self.clock.call_later(delay_ms, node.receive_task, gateway, task, start_ms)

@@ -18,7 +18,7 @@ def run_module(arguments, standard_input=""):
     ("arguments", "expected_text"),
     [
         ("launcher 20", "CPU per change"),
-        ("executor --nodes 200 --rate 600 --duration 2", "interactive:"),
+        ("executor peak --nodes 200 --rate 600 --duration 2", "interactive:"),
         ("commands startup", "verify --help"),
         ("commands live tests/vectors/bundles --nodes 10", "venire review contract.txt"),
     ],
