@@ -72,7 +72,7 @@ class Clients:
         tenant_id = f"{load.tenant or load.label}-{rank}".encode()
         flow_key = FlowKey(tenant_id, self._model_ids[load.model], load.is_bulk)
         scheduler, now_ms = gateway.executor.scheduler, self._clock.now_ms
-        if scheduler.is_queue_full(flow_key, binding_timeout_ms=None):
+        if scheduler.is_queue_full(flow_key, timeout_ms=load.timeout_ms, is_sheddable=True):
             self._end_attempt(load, start_ms, is_certified=False)
             return
         key = next(self._sequence).to_bytes(32)

@@ -21,7 +21,7 @@ from venire.gateway.executor.signatures import aggregate_votes
 from venire.protocol.entries import Commit, LoggedEntry
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
-from venire.protocol.messages import Task
+from venire.protocol.messages import Acknowledgement, Task
 from venire.protocol.policy import ModelSettings
 from venire.tenancy.keyring import Keyring
 
@@ -89,8 +89,11 @@ class ModeledNetwork:
         size_bytes = 200 + _COMPRESSION_RATIO * len(getattr(reply, "outputs", b""))
         delay_ms += node.site.draw_transfer_time_ms(size_bytes, self.random) + self.random.random()
         delay_ms += size_bytes / 125 / (50 if self.case.is_wide_area else 3_000)
-        arguments = (gateway, Executor.handle_reply, node.public_key, reply)
-        self.clock.call_later(delay_ms, self._call_executor, *arguments)
+        is_final = not isinstance(reply, Acknowledgement)
+        method = Executor.handle_reply if is_final else Executor.handle_acknowledgement
+        self.clock.call_later(
+            delay_ms, self._call_executor, gateway, method, node.public_key, reply
+        )
 
     def _draw_speed(self):
         return self.random.lognormvariate(0, self.case.speed_sigma) / self.case.slowdown
@@ -122,6 +125,7 @@ class ModeledNetwork:
             model_ids=list(self.models),
             invite_key=node.public_key,
             round_trip_ms=node.site.round_trip_ms,
+            macs_per_ms={key: node.state_speed(key) for key in self.models},
         )
         gateway.executor.detector.set_connection(node.public_key, connection, self.clock.now_ms)
 
@@ -174,6 +178,10 @@ class ModeledNetwork:
         for gateway in self.gateways:
             others = {name: item for name, item in reports.items() if name != gateway.gateway_name}
             self.clock.call_later(50, gateway.executor.handle_failure_reports, others)
+            loads = gateway.executor.detector.loads.collect_report(self.clock.now_ms)
+            for other in self.gateways if loads else ():
+                if other is not gateway:
+                    other.executor.detector.loads.apply_report(loads, self.clock.now_ms)
         self.clock.call_later(100, self._exchange_reports)
 
     def _run_timer(self, gateway):
@@ -185,6 +193,10 @@ class ModeledNetwork:
             match effect:
                 case effects.SendTask():
                     self._send_task(gateway, effect.task, effect.public_keys)
+                case effects.CancelTask():
+                    for node in map(self.nodes.get, effect.public_keys):
+                        arguments = (node.backlog.cancel_task, gateway, effect.task_id)
+                        self.clock.call_later(node.site.round_trip_ms / 2 + 1, *arguments)
                 case effects.SendPings():
                     self._send_pings(gateway, effect.public_keys)
                 case effects.RunJob():

@@ -90,6 +90,10 @@ class Node:
                 model_id, model.manifest, macs * machine.speed / model.segment_ms
             )
 
+    def state_speed(self, model_id):
+        is_lying = self.is_dishonest and self._network.case.strategy.startswith("claim-fastest")
+        return self.backlog.estimate_speed(model_id) * (1_000 if is_lying else 1)
+
     def get_strategy(self):
         now_ms, strategy = self._clock.now_ms, self._network.case.strategy
         if not self.is_dishonest or now_ms < self._network.start_ms:

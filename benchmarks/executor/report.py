@@ -18,7 +18,7 @@ def _compute_quantile(values, share):
 
 
 def _count_honest_excluded(network):
-    """Return how many honest, running members the first gateway's observations exclude."""
+    """Return how many honest, running members the first gateway excludes as failed."""
     detector, model_id = network.gateways[0].executor.detector, next(iter(network.models))
     return sum(
         not detector.is_in_eligible_set(detector.get_record(key), model_id)

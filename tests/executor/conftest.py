@@ -9,8 +9,8 @@ from tests.support.network import InMemoryNetwork
 @pytest.fixture
 def create_network():
     with use_fake_curve():
-        yield lambda node_count=20, rules_version=2, **options: InMemoryNetwork(
-            node_count=node_count, engine=FakeEngine(), rules_version=rules_version, **options
+        yield lambda node_count=20, **options: InMemoryNetwork(
+            node_count=node_count, engine=FakeEngine(), **options
         )
 
 

@@ -42,10 +42,14 @@ def test_timely_committees_wait_for_their_slowest_member(create_timed_network):
 
 def test_silent_members_are_skipped_and_then_excluded(create_timed_network):
     network = create_timed_network(40)
-    network.set_behavior(network.nodes[:14], network.withhold_reply)
+    network.set_behavior(
+        network.nodes[:14],
+        lambda node, task: [] if task.draw else network.compute_reply(node, task),
+    )
     trace = trace_batch(network)
     assert (trace.last_vote, trace.excluded_count) == ("extension", 0)
     assert trace.skipped_count > 0
+    network.set_behavior(network.nodes[:14], network.withhold_reply)
     network.run_for(5_000)
     assert trace_batch(network).excluded_count == 14
 

@@ -22,8 +22,5 @@ def test_slow_nodes_alone_refuse_no_bulk_item():
     assert count_bulk_refusals(interactive_rate=0) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bulk items yield fully at a delay over 500 ms"
-)
 def test_bound_bulk_item_is_not_refused_beside_congested_interactive_requests():
     assert count_bulk_refusals(interactive_rate=5) == 0

@@ -20,4 +20,4 @@ def test_earliest_deadline_is_served_first_across_models():
     queue = FairQueue()
     queue.push_request(create_request(b"backlog", 3_600_000))
     queue.push_request(urgent := create_request(b"urgent", 30_000))
-    assert queue.take_requests(10, [b"backlog", b"urgent"]) == [urgent]
+    assert queue.find_next_request(queue.flows) is urgent

@@ -72,7 +72,7 @@ def measure_penalty(network, send_message):
     def withhold_first_vote(node, task):
         if task.draw and not withheld_tasks:
             withheld_tasks.append((node, task))
-        is_withheld = task.draw and node == withheld_tasks[0][0]
+        is_withheld = task.draw and (node, task) == withheld_tasks[0]
         return [] if is_withheld else network.compute_reply(node, task)
 
     withheld_tasks = []

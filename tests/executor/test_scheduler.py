@@ -1,16 +1,17 @@
 """Overload and fairness. The times are virtual, so they do not depend on the machine."""
 
-from random import Random
-
 import pytest
+from msgspec.structs import replace
 
 from tests.executor.timed_network import Load
 from tests.simulation.checks import list_reachable_objects
 from tests.support.fakes import FAKE_MANIFEST
 from venire.gateway.executor.effects import BatchReport
 from venire.gateway.executor.fair_queue import FairQueue
+from venire.gateway.executor.loads import NodeLoads
 from venire.gateway.executor.request import Request
 from venire.gateway.executor.scheduler import Scheduler
+from venire.protocol.epochs import Epoch
 
 OTHER_TENANT_ID = bytes(16)
 
@@ -106,18 +107,20 @@ def test_bulk_work_of_another_model_is_served_beside_steady_traffic(network):
         request.model_id = model_id
         scheduler.add_request(request, now_ms)
 
-    scheduler, model_ids = Scheduler(3, Random(0)), {b"steady", b"bulk"}
-    scheduler.set_policy(dict.fromkeys(model_ids, FAKE_MANIFEST), 3)
+    manifests = (FAKE_MANIFEST, replace(FAKE_MANIFEST, architecture="other"))
+    epoch = Epoch(1, [], replace(network.genesis.policy, models=manifests))
+    steady_id, bulk_id = epoch.manifests
+    scheduler, model_ids = Scheduler(epoch, NodeLoads(epoch)), {steady_id, bulk_id}
     for now_ms in range(0, 3_000, 5):
-        add_request(f"steady-{now_ms}", b"steady", now_ms)
+        add_request(f"steady-{now_ms}", steady_id, now_ms)
         for index in range(200 * (now_ms == 500)):
-            add_request(f"bulk-{index}", b"bulk", now_ms, is_bulk=True)
+            add_request(f"bulk-{index}", bulk_id, now_ms, is_bulk=True)
         while scheduler.plan_batch(model_ids, now_ms):
             pass
         for plan in [plan for plan in scheduler.plans if now_ms - plan.start_time_ms >= 150]:
             scheduler.remove_requests([request.key for request in plan.requests])
             scheduler.finish_batch(plan, now_ms)
-    assert {request.model_id for request in scheduler.requests.values()} == {b"steady"}
+    assert {request.model_id for request in scheduler.requests.values()} == {steady_id}
 
 
 def fill_queue(network, deadlines_ms, **fields):
@@ -133,8 +136,9 @@ def fill_queue(network, deadlines_ms, **fields):
 
 def test_queue_serves_a_tenant_by_deadline_with_bulk_last(network):
     queue, requests = fill_queue(network, (3_000, 6_000))
-    queue.push_request(bulk := network.create_request("text", "id", deadline_ms=1, is_bulk=True))
-    assert queue.take_requests(10, [network.keys.model_id]) == [*requests, bulk]
+    bulk = network.create_request("text", "id", deadline_ms=1, is_bulk=True, cost_ms=1.0)
+    queue.push_request(bulk)
+    assert queue.take_requests(network.keys.model_id, 10) == [*requests, bulk]
 
 
 def test_overloaded_flow_sheds_sooner_but_not_a_started_call_or_long_timeouts(network):
@@ -143,7 +147,7 @@ def test_overloaded_flow_sheds_sooner_but_not_a_started_call_or_long_timeouts(ne
         return queue.list_excess_requests(duration_ms=200, log_time_ms=log_time_ms, now_ms=now_ms)
 
     queue, requests = fill_queue(network, (1_000, 1_000, 2_000, 2_000, 2_100))
-    queue.take_requests(1, [network.keys.model_id])
+    queue.take_requests(network.keys.model_id, 1)
     assert list_excess(600) == []
     assert set(list_excess(800)) == set(requests[2:4])
 
@@ -161,5 +165,15 @@ def test_discarded_requests_are_released_and_the_others_keep_their_order(network
     for request in 2 * requests[1:-2]:
         queue.discard_request(request)
     assert sum(isinstance(item, Request) for item in list_reachable_objects(queue)) == 3
-    assert queue.take_requests(10, [network.keys.model_id]) == [requests[0], *requests[-2:]]
-    assert (queue.flows, queue.cost_ms) == ({}, 0)
+    assert queue.take_requests(network.keys.model_id, 10) == [requests[0], *requests[-2:]]
+    assert queue.flows == {}
+
+
+@pytest.mark.parametrize(("is_strict", "expected_count"), [(False, 2), (True, 1)])
+def test_request_above_the_cost_limit_joins_a_cheaper_one(network, is_strict, expected_count):
+    queue, _ = fill_queue(network, (1_000,))
+    fields = {"tenant_id": OTHER_TENANT_ID, "cost_ms": 5.0}
+    for request_id in ("first", "second"):
+        queue.push_request(network.create_request("text", request_id, **fields))
+    requests = queue.take_requests(network.keys.model_id, 2, is_strict=is_strict)
+    assert len(requests) == expected_count

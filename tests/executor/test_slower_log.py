@@ -10,8 +10,8 @@ from tests.executor.timed_network import STEP_MS, Load, TimedNetwork
 from tests.gateway.test_tenant_directory import start_network
 from tests.simulation.storage import LogConnection
 from tests.support.fakes import use_fake_curve
+from venire.gateway.executor.delays import BaseTimes
 from venire.gateway.executor.effects import AppendEntry
-from venire.gateway.executor.window import BaseTimes
 
 ROUND_TRIP_MS = 140
 
@@ -22,7 +22,7 @@ class DistantLogNetwork(TimedNetwork):
         super().__init__()
 
     def run_for(self, duration_ms):
-        self.executor.scheduler.base_times.log_round_trip_ms = self.log_delay_ms
+        self.executor.scheduler.delays.base_times.log_round_trip_ms = self.log_delay_ms
         for _ in range(0, duration_ms, STEP_MS):
             while self._appends and self._appends[0][0] <= self.now_ms:
                 super()._perform_effect(self._appends.popleft()[1])
@@ -63,7 +63,7 @@ def test_only_a_rise_of_the_round_trip_is_not_queueing():
         (10, 150, 100),
     ]:
         base_times.log_round_trip_ms = round_trip_ms
-        delay_ms = base_times.measure_delay_ms("draw", b"", duration_ms=duration_ms, cost_ms=1)
+        delay_ms = base_times.measure_delay_ms("draw", b"", duration_ms)
         assert delay_ms == expected_delay_ms
 
 
@@ -77,5 +77,7 @@ def test_gateways_measure_the_round_trip_without_queueing(monkeypatch):
         monkeypatch.setattr(LogConnection, "get_end_position", delay_read)
         cluster.loop.run_for(20)
         for machine in cluster.list_machines("gateway"):
-            base_times = cluster.gateways[machine.process].driver.executor.scheduler.base_times
+            base_times = cluster.gateways[
+                machine.process
+            ].driver.executor.scheduler.delays.base_times
             assert base_times.log_round_trip_ms == pytest.approx(140, abs=10)

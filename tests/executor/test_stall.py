@@ -3,8 +3,10 @@
 import pytest
 
 from tests.executor.stalls import LoadedCluster, count_certified
+from tests.simulation.checks import list_reachable_objects
 from venire.feed.errors import OverloadedError, UnavailableError
 from venire.gateway.executor.effects import AppendEntry
+from venire.gateway.executor.request import Request
 from venire.protocol.entries import Commit
 
 
@@ -115,3 +117,19 @@ def test_idle_gateway_runs_a_request_with_less_time_than_the_last_batch_took(cre
     request_id = network.submit("text", deadline_ms=500)
     network.run_until_idle()
     network.assert_certified([network.get_reply(request_id)])
+
+
+def test_pause_of_the_gateway_does_not_prolong_the_life_of_an_ended_batch(create_network):
+    def answer_first_stage_after_a_pause(node, task):
+        if task.segment_index:
+            return []
+        network.now_ms += 20_000
+        return network.compute_reply(node, task)
+
+    network = create_network()
+    network.set_behavior(network.nodes, answer_first_stage_after_a_pause)
+    network.submit("text")
+    network.run_for(10)
+    network.executor.scheduler.remove_requests(list(network.executor.scheduler.requests))
+    network.run_for(11_000)
+    assert not any(isinstance(item, Request) for item in list_reachable_objects(network.executor))

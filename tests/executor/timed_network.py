@@ -8,7 +8,7 @@ from tests.support.fakes import FakeEngine
 from tests.support.network import TENANT_ID, InMemoryNetwork
 from venire.gateway.executor.effects import AppendEntry
 from venire.gateway.executor.fair_queue import get_flow_key
-from venire.gateway.executor.request import TASK_OVERHEAD_MS, UNBOUND_TIME_SHARE, estimate_cost_ms
+from venire.gateway.executor.request import TASK_OVERHEAD_MS, UNBOUND_TIME_SHARE, Request
 from venire.node.execution import run_task, sign_result
 from venire.protocol.entries import Settle
 
@@ -43,7 +43,7 @@ class TimedNetwork(InMemoryNetwork):
         self._last_result = (None, None)
         self._open_requests = {}
         self._unbound_requests = {}
-        super().__init__(node_count=node_count, engine=FakeEngine(), rules_version=2, **options)
+        super().__init__(node_count=node_count, engine=FakeEngine(), **options)
         self.log.round_listeners.append(self._record_outcomes)
 
     def set_round_trip(self, nodes, round_trip_ms):
@@ -61,7 +61,16 @@ class TimedNetwork(InMemoryNetwork):
             task, self._last_result[1], network_id=self.keys.network_id, secret_key=node.secret_key
         )
         text_size = 0 if task.segment_index else len(task.inputs[-1])
-        cost_ms = len(task.inputs) * estimate_cost_ms(self.engine.model.manifest, text_size)
+        request = Request(
+            key=b"",
+            salt=b"",
+            input_commitment=b"",
+            text=bytes(text_size),
+            model_id=b"",
+            deadline_ms=0,
+        )
+        request.set_cost(self.engine.model.manifest, 1.0)
+        cost_ms = len(task.inputs) * request.cost_ms
         duration_ms = self.slowdown * (TASK_OVERHEAD_MS + task.segment_count * cost_ms)
         end_ms = max(self._idle_times_ms[0], self.now_ms) + duration_ms
         heapq.heapreplace(self._idle_times_ms, end_ms)
@@ -107,8 +116,8 @@ class TimedNetwork(InMemoryNetwork):
         fields = {"tenant_id": load.tenant_id, "is_bulk": load.is_bulk}
         request = self.create_request(load.text, request_id, deadline_ms=load.deadline_ms, **fields)
         request.deadline_ms += self.now_ms % 200  # Log time advances in steps of 200 ms here.
-        timeout_ms = None if load.is_waiting else load.deadline_ms
-        if scheduler.is_queue_full(get_flow_key(request), binding_timeout_ms=timeout_ms):
+        options = {"timeout_ms": load.deadline_ms, "is_sheddable": load.is_waiting}
+        if scheduler.is_queue_full(get_flow_key(request), **options):
             load.rejected_count += 1
             return []
         scheduler.add_request(request, self.now_ms)

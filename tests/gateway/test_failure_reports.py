@@ -100,11 +100,3 @@ def test_suspicions_of_an_overload_end_with_it(cluster):
     cluster.loop.run_for(5)
     assert count_certified(operations) == len(operations)
     assert list_excluded_counts(cluster) == [0] * 4
-
-
-def test_gateways_exchange_no_reports_under_rules_version_2():
-    with LoadedCluster(node_count=10, rules_version=2) as cluster:
-        reports = cluster.loop.record_messages(FailureReport, "gateway-0")
-        cluster.nodes[0].is_paused = True
-        cluster.loop.run_for(3.5)
-        assert (reports, list_excluded_counts(cluster)) == ([], [1] * 3)

@@ -104,6 +104,8 @@ class Driver:
                 continue
             if isinstance(message, _TASK_REPLY_TYPES):
                 results += self.executor.handle_reply(link.join.public_key, message, now_ms=now_ms)
+            elif isinstance(message, messages.Acknowledgement):
+                self.executor.handle_acknowledgement(link.join.public_key, message, now_ms=now_ms)
             elif isinstance(
                 message, messages.Hello | messages.Ready | messages.Rejoin | messages.Depart | None
             ):
@@ -138,6 +140,7 @@ class Driver:
                 model_ids=link.model_ids,
                 invite_key=link.join.invite.invite_key,
                 round_trip_ms=link.round_trip_ms,
+                macs_per_ms=link.macs_per_ms,
             )
             detector.set_connection(public_key, connection, now_ms)
         else:
@@ -150,6 +153,8 @@ class Driver:
                     delivery = self.sender.send_task(task, effect.public_keys)
                     if delivery.cached_keys:
                         self.executor.handle_cached_delivery(task.task_id, *delivery)
+                case effects.CancelTask():
+                    self.sender.cancel_task(effect.task_id, effect.public_keys)
                 case effects.SendPings():
                     links = filter(None, map(self._registrar.links.get, effect.public_keys))
                     deliver_message(messages.Echo(), links)

@@ -1,7 +1,8 @@
 """Exchanges with every other gateway what each has itself seen fail, outside the log.
 
 A gateway subscribes at the peer port of each other one. TLS authenticates the reporter. The
-reports also carry the announcements of batches, for which they are sent early.
+reports also carry the members' backlogs, and the announcements of batches, for which they are sent
+early.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from venire.feed.interface import Store
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
 from venire.gateway.executor.announcements import MAX_PREFIXES_SIZE_BYTES, BatchAnnouncement
+from venire.gateway.executor.loads import MAX_LOAD_REPORT_SIZE_BYTES
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_REFERENCE_SIZE
 from venire.protocol.messages import Message
 from venire.replica.messages import SubscribeFailures
@@ -34,6 +36,7 @@ _MAX_ANNOUNCEMENT_COUNT: Final = 4  # In one report. Older ones are dropped.
 _MAX_REPORT_SIZE_BYTES: Final = (
     MAX_REFERENCE_SIZE // 8
     + 256 * MAX_CACHE_COUNT
+    + MAX_LOAD_REPORT_SIZE_BYTES
     + 2 * _MAX_ANNOUNCEMENT_COUNT * MAX_PREFIXES_SIZE_BYTES
 )
 # With the periodic reports, that stays within each subscriber's budget.
@@ -46,6 +49,7 @@ class FailureReport(Message, frozen=True):
     announcements: Annotated[
         tuple[BatchAnnouncement, ...], Meta(max_length=_MAX_ANNOUNCEMENT_COUNT)
     ] = ()
+    loads: Annotated[bytes, Meta(max_length=MAX_LOAD_REPORT_SIZE_BYTES)] = b""
 
 
 class _Subscription(MessageConnection[FailureReport]):
@@ -55,12 +59,12 @@ class _Subscription(MessageConnection[FailureReport]):
         self,
         mesh: PeerMesh,
         budget: TokenBucket,
-        handle_announcement: Callable[[BatchAnnouncement], None],
+        handle_report: Callable[[FailureReport], None],
     ) -> None:
         super().__init__(max_frame_size_bytes=_MAX_REPORT_SIZE_BYTES, max_buffer_size_bytes=1024)
         self._mesh = mesh
         self._budget = budget
-        self._handle_announcement = handle_announcement
+        self._handle_report = handle_report
         self._report: FailureReport | None = None
         self._silent_interval_count = 0
 
@@ -80,8 +84,7 @@ class _Subscription(MessageConnection[FailureReport]):
         if not self._budget.take_token(self.last_received_s):
             raise PeerError("the gateway sent too many failure reports")
         self._report, self._silent_interval_count = message, 0
-        for announcement in message.announcements:
-            self._handle_announcement(announcement)
+        self._handle_report(message)
 
 
 class ReportExchange:
@@ -112,8 +115,7 @@ class ReportExchange:
         addresses = {
             spec.name: self._address_overrides.get(spec.name, spec.peer_address)
             for spec in policy.gateways
-            # Release 0.2.0 would take a subscription for a replica's new connection.
-            if spec.name != self._store.name and policy.rules_version >= 3
+            if spec.name != self._store.name
         }
         self._dialers.set_targets(addresses.items())
         sender, self._names = self._driver.sender, list(addresses)
@@ -137,16 +139,25 @@ class ReportExchange:
             self._send_report()
 
     def _send_report(self) -> None:
-        frame = encode_message(replace(self._report, announcements=tuple(self._unsent)))
+        loads = self._driver.executor.detector.loads.collect_report(read_clock_ms())
+        frame = encode_message(
+            replace(self._report, announcements=tuple(self._unsent), loads=loads)
+        )
         self._unsent.clear()
         for subscriber in filter(None, map(self._mesh.failure_subscribers.get, self._names)):
             subscriber.send_frame(frame)
 
+    def _handle_report(self, name: str, report: FailureReport) -> None:
+        if report.loads:
+            self._driver.executor.detector.loads.apply_report(report.loads, read_clock_ms())
+        for announcement in report.announcements:
+            self._driver.handle_announcement(name, announcement)
+
     async def _dial_gateway(self, name: str, address: str) -> None:
-        handle_announcement = partial(self._driver.handle_announcement, name)
+        handle_report = partial(self._handle_report, name)
 
         def create_connection() -> _Subscription:
-            self._subscriptions[name] = _Subscription(self._mesh, budget, handle_announcement)
+            self._subscriptions[name] = _Subscription(self._mesh, budget, handle_report)
             return self._subscriptions[name]
 
         # It covers the backlog after a pause of this gateway, and outlives connections.

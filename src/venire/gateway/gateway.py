@@ -236,7 +236,7 @@ class Gateway(ABC):
                 relays=self._relays,
                 frontends=self._frontends,
             )
-            base_times = self.driver.executor.scheduler.base_times
+            base_times = self.driver.executor.scheduler.delays.base_times
             base_times.log_round_trip_ms = self._store.lease.estimate_log_round_trip_ms()
             self._requests.release_waiting_requests()
             if not self._store.is_serving:  # Another gateway may finish the requests.

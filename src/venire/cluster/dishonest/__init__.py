@@ -25,7 +25,7 @@ STATEMENT_STRATEGY_NAMES: Final = tuple(
     for name in ("acknowledge-only", "postpone", "decline", "claim-fastest")
 )
 # With "mixed", each node follows one of these.
-MIXED_STRATEGY_NAMES: Final = REPLY_STRATEGY_NAMES
+MIXED_STRATEGY_NAMES: Final = (*REPLY_STRATEGY_NAMES, *STATEMENT_STRATEGY_NAMES)
 STRATEGY_NAMES: Final = (*REPLY_STRATEGY_NAMES, "mixed", *STATEMENT_STRATEGY_NAMES)
 
 

@@ -284,7 +284,8 @@ class RequestService:
         if admission is None:
             is_full = self._scheduler.is_queue_full(
                 FlowKey(read.tenant_id, submit.model_id, _is_bulk(submit)),
-                binding_timeout_ms=_get_backlog_timeout_ms(submit),
+                timeout_ms=submit.timeout_ms,
+                is_sheddable=_is_sheddable(submit),
             )
             log_time_ms = compensate_log_time_lag(self._store.estimate_log_time_ms())
             admission = _Admission(not is_full, log_time_ms - int(queued_ms))
@@ -487,9 +488,8 @@ def _is_bulk(submit: Submit) -> bool:
     return submit.is_bulk or (submit.timeout_ms > BULK_DEADLINE_MS and not submit.is_reusable)
 
 
-def _get_backlog_timeout_ms(submit: Submit) -> int | None:
-    """Return the time in which the backlog must drain, or None if `submit` can be shed later."""
+def _is_sheddable(submit: Submit) -> bool:
+    """Return whether `submit` can still be shed after its admission."""
     has_long_deadline = submit.is_reusable and submit.timeout_ms > BULK_DEADLINE_MS
     is_large_call = submit.is_bulk and submit.atomic_count
-    is_sheddable = submit.read.is_waiting and not (is_large_call or has_long_deadline)
-    return None if is_sheddable else submit.timeout_ms
+    return submit.read.is_waiting and not (is_large_call or has_long_deadline)

@@ -14,12 +14,11 @@ from msgspec.structs import replace
 
 from venire.gateway.executor import effects, latency
 from venire.gateway.executor.check import Check
+from venire.gateway.executor.delays import Stage
 from venire.gateway.executor.effects import Effect
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord
 from venire.gateway.executor.pipeline import Pipeline, SpanClaim
-from venire.gateway.executor.request import TASK_OVERHEAD_MS
 from venire.gateway.executor.scheduler import BatchPlan, Scheduler
-from venire.gateway.executor.window import Stage
 from venire.gateway.executor.workers import WorkerPool
 from venire.protocol.bls import find_invalid_statements
 from venire.protocol.committee import encode_bitmap
@@ -30,7 +29,7 @@ from venire.protocol.epochs import Epoch
 from venire.protocol.evidence import Draw, Evidence, Execution, build_execution, compute_commitment
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.messages import Task, TaskReply
+from venire.protocol.messages import Acknowledgement, Task, TaskReply
 from venire.protocol.payloads import hash_items
 from venire.protocol.quorum import compute_dishonest_count, get_quorum_rule
 from venire.protocol.requests import build_input_tree
@@ -38,6 +37,7 @@ from venire.tenancy.keyring import Keyring
 
 # The wait for a round or a signature job, which exceeds a failover of the log.
 _LOG_TIMEOUT_MS: Final = 5_000
+_TIMERS_PER_TASK: Final = 16
 
 
 class GatewayIdentity(NamedTuple):
@@ -57,12 +57,12 @@ class _Commit:
     excluded: bytes
     commit_time_ms: float
     are_claims_verified: bool = False
-    has_vote_sample: bool = False
     randomness: bytes = b""
     worker_indices: tuple[int, ...] = ()
     draw_time_ms: float = 0.0
     checks: list[Check] = field(default_factory=list)
-    vote_times: latency.VoteTimes = field(default_factory=latency.VoteTimes)
+    times: latency.DrawTimes = field(default_factory=latency.DrawTimes)
+    has_check_sample: bool = False
     settle_time_ms: float | None = None
 
 
@@ -83,6 +83,7 @@ class Batch:
         self.requests = requests = plan.requests
         self.model_id = requests[0].model_id
         self._progress_time_ms = plan.start_time_ms
+        self._timer_time_ms = self._claim_time_ms = plan.start_time_ms
         self._identity = identity
         self._task_ids = task_ids
         self._scheduler = scheduler
@@ -90,7 +91,6 @@ class Batch:
         self._worker_pools = worker_pools
         self._spans = epoch.policy.list_committee_segments(self.model_id)
         manifest, span = epoch.manifests[self.model_id], len(self._spans[0])
-        self._task_cost_ms = sum([request.cost_ms for request in requests]) * span
         self._load_ms = latency.estimate_load_ms(manifest, span)
         self._estimates = scheduler.estimates[self.model_id]
         self._request_keys = tuple([request.key for request in requests])
@@ -106,6 +106,9 @@ class Batch:
             inputs=tuple([request.text for request in requests]),
             segment_count=span,
             is_background=plan.is_background,
+            acknowledgement_threshold_ms=latency.compute_threshold_ms(
+                plan.task_ms, self._estimates.vote.median_ms
+            ),
         )
         input_tree = build_input_tree(
             request_keys=self._request_keys, input_commitments=self._input_commitments
@@ -114,7 +117,8 @@ class Batch:
             self._template,
             manifest,
             input_root=input_tree.root,
-            cost_ms=self._task_cost_ms,
+            cost_ms=plan.task_ms,
+            reference_ms=plan.reference_ms,
             estimate=self._estimates.claim,
             task_ids=task_ids,
             detector=detector,
@@ -168,14 +172,18 @@ class Batch:
 
     def close(self, now_ms: float) -> None:
         self.is_closed = True
+        self._pipeline.limit_timeouts(now_ms + _LOG_TIMEOUT_MS)
         commit = self._commit
         if commit and any(votes for check in commit.checks for _, votes in check.list_votes()):
-            self._record_vote_time(commit, now_ms)
+            self._record_check_time(commit, now_ms)
 
     def has_timed_out(self, now_ms: float) -> bool:
         """Return whether nothing that this batch waits for can still be expected."""
         commit, timeout_ms = self._commit, self._compute_check_ttl_ms() / 2
-        if commit and not self.is_closed:
+        if self.is_closed:
+            # A pause of this gateway inflates the time to live, and must not retain the texts.
+            timeout_ms = min(timeout_ms, _LOG_TIMEOUT_MS)
+        elif commit:
             if self._have_tasks_expired(commit, now_ms):
                 timeout_ms = 0.0
             elif not any(check.is_exhausted for check in commit.checks):
@@ -202,13 +210,34 @@ class Batch:
 
     def handle_timer(self, epoch: Epoch, *, cutoff_ms: float, now_ms: float) -> list[Effect]:
         """Every reply that arrived before `cutoff_ms` has been passed to `handle_reply`."""
+        if now_ms < self._timer_time_ms:
+            return []
+        # A pool that needs long for each task has many batches in flight.
+        self._timer_time_ms = now_ms + self.plan.task_ms / _TIMERS_PER_TASK
+        commit, results = self._commit, []
         if self.is_awaiting_replies():
             self._progress_time_ms = now_ms
             self._pipeline.expire_workers(cutoff_ms=cutoff_ms, now_ms=now_ms)
             for check in self._checks.values():
+                is_abandoned = self.is_closed or not (commit and check in commit.checks)
+                results += check.cancel_tasks(is_abandoned=is_abandoned)
                 check.expire_members(cutoff_ms=cutoff_ms, now_ms=now_ms)
-        is_awaiting_draw = self._commit is not None and not self._commit.checks
-        return [] if is_awaiting_draw else self.advance(epoch, now_ms)
+        if commit and not commit.checks:
+            self._record_running_time("draw", cutoff_ms - commit.commit_time_ms)
+            return results
+        if not self.has_committed():
+            start_ms = max(self._claim_time_ms, self._next_commit_time_ms)
+            round_trip_ms = self._scheduler.delays.round_trip_ms
+            self._record_running_time("claim", cutoff_ms - start_ms - round_trip_ms)
+        elif commit and not commit.has_check_sample:
+            self._record_running_time("check", cutoff_ms - commit.draw_time_ms)
+        return results + self.advance(epoch, now_ms)
+
+    def handle_acknowledgement(
+        self, node: NodeRecord, message: Acknowledgement, now_ms: float
+    ) -> None:
+        if check := self._checks.get(message.task_id):
+            check.handle_acknowledgement(node, message, now_ms)
 
     def handle_cached_delivery(
         self, task_id: int, nodes: Iterable[NodeRecord], fallback_ms: float, round_trip_count: int
@@ -239,6 +268,7 @@ class Batch:
                 return []
             for service_ms in self._pipeline.service_times_ms[sample_count:]:
                 self._record_time("claim", service_ms)
+                self._claim_time_ms = now_ms
             self._progress_time_ms = now_ms
             return self.advance(epoch, now_ms)
         if (vote := check.handle_reply(node, reply, now_ms)) is None:
@@ -246,9 +276,9 @@ class Batch:
         self._progress_time_ms = now_ms
         if not (commit and self._is_undecided(commit, check)):
             return []
-        if commit.vote_times.has_median():
-            self._record_vote_time(commit, now_ms)
         results = check.examine_vote(vote, now_ms)
+        if results and all(check.quorum_ranks for check in commit.checks):
+            self._record_check_time(commit, now_ms)
         if check.contradiction is None:
             return results
         self._pipeline.establish_execution(check.contradiction)
@@ -303,10 +333,11 @@ class Batch:
                 build_execution(self.model_id, commit.roots, segments),
                 eligible,
                 network_id=self._identity.network_id,
-                vote_times=commit.vote_times,
-                cost_ms=self._task_cost_ms + TASK_OVERHEAD_MS,
+                times=commit.times,
+                task_ms=self.plan.task_ms,
+                reference_ms=self.plan.reference_ms,
                 load_ms=self._load_ms,
-                congestion=self._scheduler.get_congestion(),
+                congestion=min(self._scheduler.delays.get_load(), 1.0),
                 overlap_count=self._scheduler.count_overlapping_batches(),
                 detector=self._detector,
             )
@@ -399,42 +430,44 @@ class Batch:
         return not self.is_closed and commit.settle_time_ms is None and check in commit.checks
 
     def _record_time(self, stage: Stage, duration_ms: float) -> None:
-        self.plan.delay_ms += self._scheduler.base_times.measure_delay_ms(
-            stage,
-            self.model_id,
-            duration_ms=duration_ms,
-            cost_ms=self._task_cost_ms + TASK_OVERHEAD_MS,
-        )
+        self._scheduler.delays.record_stage(self.plan.delays, stage, duration_ms)
 
-    def _record_vote_time(self, commit: _Commit, now_ms: float) -> None:
-        """With too few votes for a median, the time so far is its lower bound."""
-        if not commit.has_vote_sample:
-            commit.has_vote_sample = True
-            median_ms = commit.vote_times.median_ms
-            vote_ms = now_ms - commit.draw_time_ms if median_ms is None else median_ms
-            self._estimates.vote.add_sample(cost_ms=self._task_cost_ms, duration_ms=vote_ms)
-            self._record_time("vote", vote_ms)
+    def _record_running_time(self, stage: Stage, duration_ms: float) -> None:
+        self._scheduler.delays.record_running_stage(self.plan.delays, stage, duration_ms)
+
+    def _record_check_time(self, commit: _Commit, now_ms: float) -> None:
+        """Without every quorum, the time so far is a lower bound."""
+        if not commit.has_check_sample:
+            commit.has_check_sample = True
+            check_ms, median_ms = now_ms - commit.draw_time_ms, commit.times.finish.median_ms
+            self._estimates.vote.add_sample(
+                cost_ms=self.plan.task_ms, duration_ms=check_ms if median_ms is None else median_ms
+            )
+            self._record_time("check", check_ms)
 
     def _have_tasks_expired(self, commit: _Commit, now_ms: float) -> bool:
         """An extension would then double the load on a pool or an uplink that is far behind."""
         return (
             bool(commit.checks)
-            and commit.vote_times.median_ms is None
+            and commit.times.response.median_ms is None
             and now_ms - commit.draw_time_ms >= commit.checks[0].task.ttl_ms
         )
 
     def _compute_check_ttl_ms(self) -> int:
         """The workers' time shows a slow pool before any vote does."""
         service_ms = max(
-            self._estimates.vote.estimate_ms(self._task_cost_ms),
+            self._estimates.vote.estimate_ms(self.plan.task_ms),
+            self.plan.task_ms,
             max(self._pipeline.service_times_ms, default=0.0),
         )
         return latency.compute_ttl_ms(latency.compute_timeout_ms(service_ms) + self._load_ms)
 
     def _build_check_task(self, commit: _Commit, segments: range) -> Task:
+        ttl_ms = self._compute_check_ttl_ms()
         return replace(
             self._template,
-            ttl_ms=self._compute_check_ttl_ms(),
+            ttl_ms=ttl_ms,
+            deadline_ms=ttl_ms,
             segment_index=segments.start,
             inputs=self._pipeline.get_inputs(segments.start, commit.roots[segments.start]),
             input_segment_index=segments.start,
@@ -446,7 +479,12 @@ class Batch:
         roots = (claims[0].execution.input_root, *(item.output_root for _, item, _ in segments))
         signatures = tuple([signature for _, _, signature in segments])
         nonce = identity.keyring.generate_bytes(HASH_SIZE_BYTES)
-        excluded = self._detector.encode_excluded(self.model_id)
+        excluded = self._detector.choose_excluded(
+            self.model_id,
+            reference_ms=self.plan.reference_ms,
+            median_ms=self._estimates.vote.estimate_ms(self.plan.task_ms),
+            now_ms=now_ms,
+        )
         commitment = compute_commitment(
             nonce=nonce,
             model_id=self.model_id,

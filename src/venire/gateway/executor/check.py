@@ -2,25 +2,46 @@
 
 import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from itertools import islice
 from typing import Final, TypeGuard
 
 from msgspec.structs import replace
 
 from venire.gateway.executor import latency
-from venire.gateway.executor.effects import Effect, LastVote, RunJob, SendTask
+from venire.gateway.executor.effects import CancelTask, Effect, LastVote, RunJob, SendTask
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord, NodeState
 from venire.gateway.executor.signatures import aggregate_votes
 from venire.protocol.eligibility import EligibleSet
 from venire.protocol.evidence import Execution
 from venire.protocol.limits import DISHONEST_DIVISOR
-from venire.protocol.messages import Task, TaskReply, Vote
+from venire.protocol.messages import (
+    MAX_ACKNOWLEDGEMENT_COUNT,
+    Acknowledgement,
+    Decline,
+    Task,
+    TaskReply,
+    Vote,
+)
 
 # The accepted probability of an extension while nothing queues. Tolerating one more failure takes
 # about 3 more members, of about 35.
 _MIN_EXTENSION_PROBABILITY: Final = 0.05
 # If a larger share of a committee is late, the likely cause is the pool or this gateway.
 _MAX_INDIVIDUAL_FAILURE_SHARE: Final = 2 / DISHONEST_DIVISOR
+# Each skip costs three or four further tasks, which lengthen the queues. So promises are awaited
+# twice as long while this share of the members is being skipped.
+_SKIP_BUDGET: Final = 0.05
+
+
+@dataclass(slots=True)
+class _Promise:
+    """What a member has acknowledged. The times are this gateway's."""
+
+    finish_time_ms: float  # As first stated.
+    duration_ms: float
+    end_time_ms: float = 0.0  # As last promised.
+    acknowledgement_count: int = 0
 
 
 def _compute_poisson_tail(mean: float, count: int) -> float:
@@ -40,8 +61,9 @@ class Check:
         eligible: EligibleSet,
         *,
         network_id: bytes,
-        vote_times: latency.VoteTimes,
-        cost_ms: float,
+        times: latency.DrawTimes,
+        task_ms: float,
+        reference_ms: float,
         load_ms: float,
         congestion: float,
         overlap_count: float,
@@ -58,8 +80,9 @@ class Check:
         self._claimed_roots = claimed.list_roots()[1:]
         self._rule = eligible.rule
         self._network_id = network_id
-        self._vote_times = vote_times
-        self._cost_ms = cost_ms
+        self._times = times
+        self._task_ms = task_ms
+        self._reference_ms = reference_ms
         self._load_ms = load_ms
         self._extension_probability = (
             max(congestion**2 / 2, _MIN_EXTENSION_PROBABILITY) / overlap_count**2
@@ -73,6 +96,8 @@ class Check:
         self.send_times_ms: dict[NodeRecord, float] = {}
         self._awaited: dict[NodeRecord, float] = {}
         self._reply_counts: dict[NodeRecord, int] = {}
+        self._promises: dict[NodeRecord, _Promise] = {}
+        self._silent_count = 0  # Of the asked members, those that have sent nothing.
         # When each member first voted, and those that had timed out by then.
         self._vote_arrivals_ms: dict[NodeRecord, float] = {}
         self._late_voters: set[NodeRecord] = set()
@@ -85,8 +110,8 @@ class Check:
         self._searched: set[NodeRecord] = set()
         self._job_voters: list[NodeRecord] = []
         self._initial_count = 0
-        # No member times out before this time, unless the service time falls below this one.
-        self._scan_time_ms = self._scan_service_ms = 0.0
+        # No member times out before this time, unless the two limits fall below these.
+        self._scan_time_ms = self._scan_service_ms = self._scan_finish_ms = 0.0
         self._needs_members = True
         self._quorum_signers: list[NodeRecord] | None = None
         self.grace_end_ms = 0.0
@@ -134,7 +159,9 @@ class Check:
             return []
         if not self._initial_count:
             self._initial_count = len(nodes)
-            self._vote_times.task_count += len(nodes)
+            self._times.response.task_count += len(nodes)
+            self._times.finish.task_count += len(nodes)
+        self._silent_count += len(nodes)
         send_times_ms = dict.fromkeys(nodes, now_ms)
         self.send_times_ms.update(send_times_ms)
         self._awaited.update(send_times_ms)
@@ -156,6 +183,23 @@ class Check:
             return False
         return self._is_well_formed(reply) or now_ms - send_time_ms >= self.task.ttl_ms
 
+    def handle_acknowledgement(
+        self, node: NodeRecord, message: Acknowledgement, now_ms: float
+    ) -> None:
+        """The first one replaces the member's timeout, also after it has expired."""
+        if node in self._reply_counts or (send_time_ms := self.send_times_ms.get(node)) is None:
+            return
+        if (promise := self._promises.get(node)) is None:
+            is_late = node not in self._awaited
+            self._record_response(node, now_ms, finish_ms=message.finish_ms, is_late=is_late)
+            self._detector.record_requested_reply(node, self.task.task_id, now_ms)
+            promise = _Promise(now_ms + message.finish_ms, message.duration_ms)
+            self._promises[node], self._awaited[node] = promise, send_time_ms
+        if promise.acknowledgement_count < MAX_ACKNOWLEDGEMENT_COUNT:
+            promise.acknowledgement_count += 1
+            promise.end_time_ms = now_ms + message.promise_ms
+            self._scan_time_ms = min(self._scan_time_ms, promise.end_time_ms)
+
     def handle_reply(self, node: NodeRecord, reply: TaskReply, now_ms: float) -> Vote | None:
         """Record `reply`, and return it if it is a well-formed vote of a member with the task."""
         reply_count = self._reply_counts.get(node, 0)
@@ -166,24 +210,24 @@ class Check:
         was_awaited = self._awaited.pop(node, None) is not None
         if not self._is_well_formed(reply):
             self._needs_members = True
-            # A task that has expired on its way shows congestion, not a fault of the node.
-            if was_awaited and now_ms - send_time_ms < self.task.ttl_ms:
-                self._detector.record_missing_votes(1)
-                self._detector.record_decline(node, now_ms)
+            if was_awaited:
+                self._record_decline(node, reply, now_ms - send_time_ms, now_ms)
             return None
         roots = (*reply.inner_roots, reply.output_root)
         self._votes.setdefault(roots, {}).setdefault(node, reply.signature)
         self._vote_arrivals_ms.setdefault(node, now_ms)
         if not reply_count:
-            service_time_ms = latency.compute_service_time_ms(
-                now_ms - send_time_ms,
-                round_trip_ms=self._detector.get_round_trip_ms(node),
-                round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
-            )
-            self._vote_times.add_sample(service_time_ms)
+            duration_ms = reply.duration_ms
+            if promise := self._promises.get(node):
+                # A stated duration counts only as far as the vote's arrival confirms it.
+                duration_ms = max(
+                    duration_ms, promise.duration_ms + now_ms - promise.finish_time_ms
+                )
+            else:
+                self._record_response(node, now_ms, finish_ms=0.0, is_late=not was_awaited)
+            self._record_duration(node, duration_ms)
             if not was_awaited:
                 self._late_voters.add(node)
-                self._detector.record_late_vote()
         if was_awaited and roots == self._claimed_roots:
             self._detector.record_timely_vote(node, now_ms)
         # The plan counted on this vote for the leading roots, which it may also have changed.
@@ -195,6 +239,23 @@ class Check:
         self._needs_members |= is_dissent or not self._awaited
         return reply
 
+    def cancel_tasks(self, *, is_abandoned: bool) -> list[Effect]:
+        """Cancel the acknowledged tasks that are no longer needed.
+
+        A member that the quorum has skipped is held to its promise, or it could never vote.
+        """
+        if not (self._promises and (is_abandoned or self.aggregate)):
+            return []
+        last_rank = self.quorum_ranks[-1] if self.aggregate else -1
+        nodes = [
+            node
+            for node in self._awaited
+            if node in self._promises and self._ranks[node] > last_rank
+        ]
+        for node in nodes:
+            del self._awaited[node]
+        return [CancelTask(self.task.task_id, [node.public_key for node in nodes])] if nodes else []
+
     def expire_members(self, *, cutoff_ms: float, now_ms: float) -> None:
         """Stop awaiting the members that were late at `cutoff_ms`. Their votes still count.
 
@@ -203,36 +264,41 @@ class Check:
         """
         if not self._awaited:
             return
-        service_ms = self._estimate_service_ms()
-        # Between two timeouts, the estimate mostly falls by little.
-        if cutoff_ms < self._scan_time_ms - 2 * max(self._scan_service_ms - service_ms, 0):
+        service_ms, finish_ms = self._estimate_service_ms(), self._compute_max_finish_ms()
+        # Between two timeouts, the limits mostly fall by little.
+        fall_ms = 2 * max(self._scan_service_ms - service_ms, 0)
+        if cutoff_ms < self._scan_time_ms - fall_ms - max(self._scan_finish_ms - finish_ms, 0):
             return
-        self._scan_time_ms, self._scan_service_ms = math.inf, service_ms
-        missing_share = 1 - len(self._reply_counts) / len(self.send_times_ms)
+        self._scan_time_ms = math.inf
+        self._scan_service_ms, self._scan_finish_ms = service_ms, finish_ms
         for node, send_time_ms in list(self._awaited.items()):
             timeout_ms = latency.compute_timeout_ms(
                 service_ms,
                 round_trip_ms=self._detector.get_round_trip_ms(node),
                 round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
             )
-            # A node runs its tasks in turn, so this one may have started at its latest vote.
-            start_ms = max(send_time_ms, min(node.vote_time_ms, send_time_ms + timeout_ms))
+            if promise := self._promises.get(node):
+                start_ms = min(promise.end_time_ms, send_time_ms + finish_ms)
+            else:
+                # A node runs its tasks in turn, so this one may have started at its latest vote.
+                start_ms = max(send_time_ms, min(node.vote_time_ms, send_time_ms + timeout_ms))
             if start_ms + timeout_ms > cutoff_ms:
                 self._scan_time_ms = min(self._scan_time_ms, start_ms + timeout_ms)
                 continue
             del self._awaited[node]
             self._needs_members = True
-            self._detector.record_missing_votes(self._vote_times.median_ms is not None)
-            grace_ms = self._load_ms + self._fallback_times_ms.get(node, 0.0)
-            has_penalty = missing_share <= _MAX_INDIVIDUAL_FAILURE_SHARE
-            self._detector.record_timeout(
-                node, now_ms, grace_ms=grace_ms, timeout_ms=timeout_ms if has_penalty else None
-            )
-            if has_penalty:
-                # A node that sends other messages may run this task after another that is as slow.
-                grace_ms = 2 * grace_ms + timeout_ms + 3 * self._detector.get_round_trip_ms(node)
-                self._detector.set_vote_deadline(node, self.task.task_id, now_ms + grace_ms)
-            self.grace_end_ms = max(self.grace_end_ms, now_ms + grace_ms)
+            # Redundancy saves no time where silence shows long before any vote.
+            median_ms = self._times.finish.median_ms
+            if median_ms is not None and (promise or timeout_ms > median_ms):
+                self._detector.record_missing_votes(1)
+            if promise:
+                self._record_duration(node, now_ms - send_time_ms)
+            if promise and promise.end_time_ms > start_ms:
+                # It is slow, and has kept its word so far.
+                end_ms = min(promise.end_time_ms, send_time_ms + self.task.ttl_ms) + timeout_ms
+                self._set_vote_deadline(node, max(end_ms, now_ms + timeout_ms))
+            else:
+                self._record_timeout(node, timeout_ms, now_ms)
 
     def examine_vote(self, vote: Vote, now_ms: float) -> list[Effect]:
         """Look for a quorum that agrees with the recorded `vote`."""
@@ -259,18 +325,86 @@ class Check:
     def _is_well_formed(self, reply: TaskReply) -> TypeGuard[Vote]:
         return isinstance(reply, Vote) and len(reply.inner_roots) == self.task.segment_count - 1
 
+    def _record_response(
+        self, node: NodeRecord, now_ms: float, *, finish_ms: float, is_late: bool
+    ) -> None:
+        service_time_ms = latency.compute_service_time_ms(
+            now_ms - self.send_times_ms[node],
+            round_trip_ms=self._detector.get_round_trip_ms(node),
+            round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
+        )
+        self._silent_count -= 1
+        if is_late:
+            self._detector.record_late_response()
+        self._times.response.add_sample(service_time_ms)
+        self._times.finish.add_sample(service_time_ms + finish_ms)
+
+    def _record_duration(self, node: NodeRecord, duration_ms: float) -> None:
+        self._detector.loads.record_duration(
+            node.public_key,
+            self.task.model_id,
+            duration_ms=duration_ms,
+            reference_ms=self._reference_ms,
+        )
+
+    def _record_decline(
+        self, node: NodeRecord, reply: TaskReply, elapsed_ms: float, now_ms: float
+    ) -> None:
+        """A task that has expired on its way shows congestion, not a fault of the node."""
+        remaining_ms = self.task.deadline_ms - elapsed_ms
+        if remaining_ms <= 0:
+            return
+        self._detector.record_missing_votes(1)
+        if isinstance(reply, Decline) and reply.backlog_ms + reply.duration_ms >= remaining_ms:
+            self._record_duration(node, remaining_ms)
+        else:
+            self._detector.record_decline(node, now_ms)
+
+    def _record_timeout(self, node: NodeRecord, timeout_ms: float, now_ms: float) -> None:
+        grace_ms = self._load_ms + self._fallback_times_ms.get(node, 0.0)
+        has_penalty = self._silent_count / len(self.send_times_ms) <= _MAX_INDIVIDUAL_FAILURE_SHARE
+        self._detector.record_timeout(
+            node, now_ms, grace_ms=grace_ms, timeout_ms=timeout_ms if has_penalty else None
+        )
+        if has_penalty:
+            # A node that sends other messages may run this task after another that is as slow.
+            extra_ms = grace_ms + timeout_ms + 3 * self._detector.get_round_trip_ms(node)
+            self._set_vote_deadline(node, now_ms + grace_ms + extra_ms)
+        self.grace_end_ms = max(self.grace_end_ms, now_ms + grace_ms)
+
+    def _set_vote_deadline(self, node: NodeRecord, deadline_ms: float) -> None:
+        self._detector.set_vote_deadline(node, self.task.task_id, deadline_ms)
+        self.grace_end_ms = max(self.grace_end_ms, deadline_ms)
+
+    def _compute_backoff(self, missing_count: int) -> float:
+        """Return the factor on a timeout, which is the budget for extensions.
+
+        The more members are missing, the costlier the extension. And extensions that time out in
+        turn are probably queueing.
+        """
+        asked_count = len(self.send_times_ms)
+        factor = max(DISHONEST_DIVISOR * missing_count / asked_count, 1.0)
+        return factor * (asked_count / self._initial_count) ** 2
+
     def _estimate_service_ms(self) -> float:
         max_service_ms = self.task.ttl_ms / 2
-        if (median_ms := self._vote_times.median_ms) is None:
+        if (median_ms := self._times.response.median_ms) is None:
             return max_service_ms
-        # The more members are missing, the costlier the extension.
-        factor = max(DISHONEST_DIVISOR * len(self._awaited) / len(self.send_times_ms), 1.0)
-        # Extensions that time out in turn are probably queueing.
-        factor *= (len(self.send_times_ms) / self._initial_count) ** 2
+        # Acknowledgements that queue spread more than votes, since each waits only once for a core.
+        median_ms = min(latency.MAX_SLOWDOWN * median_ms, self._times.finish.median_ms or 0.0)
+        factor = self._compute_backoff(min(self._silent_count, len(self._awaited)))
         # A queue spreads the reply times. Without one, late nodes could raise the factor at will.
         factor *= 1 + (self._detector.timeout_factor - 1) * self._congestion
         service_ms = min(factor * median_ms, max(max_service_ms, median_ms))
-        return service_ms + latency.MAX_SLOWDOWN * self._cost_ms / 2
+        return service_ms + latency.compute_margin_ms(self._task_ms) / 2
+
+    def _compute_max_finish_ms(self) -> float:
+        """Return the longest time for which a promise is awaited."""
+        if (median_ms := self._times.finish.median_ms) is None:
+            return self.task.ttl_ms
+        factor = latency.MAX_SLOWDOWN * self._compute_backoff(len(self._awaited))
+        factor *= 1 + self._detector.failure_rate / _SKIP_BUDGET
+        return min(factor * median_ms, self.task.ttl_ms)
 
     def _build_execution(self, roots: tuple[bytes, ...]) -> Execution:
         return replace(self._claimed, inner_roots=roots[:-1], output_root=roots[-1])

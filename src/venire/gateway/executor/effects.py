@@ -27,6 +27,12 @@ class SendTask:
 
 
 @dataclass(frozen=True, slots=True)
+class CancelTask:
+    task_id: int
+    public_keys: list[bytes]
+
+
+@dataclass(frozen=True, slots=True)
 class SendPings:
     """The driver passes each answer to `Executor.handle_ping_reply`."""
 
@@ -97,6 +103,7 @@ class BatchReport:
 
 Effect: TypeAlias = (
     SendTask
+    | CancelTask
     | SendPings
     | PrepareInputs
     | AnnounceBatch

@@ -30,7 +30,7 @@ from venire.protocol.entries import Commit, Entry, Evict, LoggedEntry, Settle
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.messages import TaskReply
+from venire.protocol.messages import Acknowledgement, TaskReply
 
 # The ID of a job that belongs to no batch.
 _EVICTION_JOB_ID: Final = 0
@@ -62,7 +62,7 @@ class Executor:
         self._random = random
         self.detector = FailureDetector(epoch)
         self._pinger = Pinger(self.detector, now_ms)
-        self.scheduler = Scheduler(len(epoch.policy.gateways), random)
+        self.scheduler = Scheduler(epoch, self.detector.loads)
         # By model ID, and by the first segment of a span.
         self._worker_pools: dict[bytes, dict[int, WorkerPool]] = {}
         self._apply_policy()
@@ -94,12 +94,23 @@ class Executor:
     def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> list[Effect]:
         """`public_key` must be the authenticated sender of `reply`."""
         node = self.detector.get_record(public_key)
+        self.detector.loads.record_backlog(public_key, reply.backlog_ms, now_ms)
         batch = self._batches.get(reply.task_id >> _BATCH_ID_SHIFT)
         if batch and batch.is_requested_reply(node, reply, now_ms):
             self.detector.record_requested_reply(node, reply.task_id, now_ms)
         else:
             self.detector.record_unrequested_reply(node, now_ms)
         return batch.handle_reply(node, reply, self._epoch, now_ms) if batch else []
+
+    def handle_acknowledgement(
+        self, public_key: bytes, message: Acknowledgement, *, now_ms: float
+    ) -> None:
+        """`public_key` must be the authenticated sender of `message`."""
+        self.detector.loads.record_backlog(public_key, message.backlog_ms, now_ms)
+        if batch := self._batches.get(message.task_id >> _BATCH_ID_SHIFT):
+            batch.handle_acknowledgement(self.detector.get_record(public_key), message, now_ms)
+            if batch.is_awaiting_replies():
+                self._timed_batches[batch] = None
 
     def handle_ping_reply(self, public_key: bytes, *, now_ms: float) -> None:
         node = self.detector.get_record(public_key)
@@ -178,8 +189,9 @@ class Executor:
                 effects.append(SendPings(public_keys))
         if now_ms >= self._sweep_time_ms:
             self._sweep_time_ms = now_ms + PING_INTERVAL_MS
-            self.scheduler.round_trip_ms = self.detector.round_trip_ms
+            self.scheduler.delays.round_trip_ms = self.detector.round_trip_ms
             self.detector.expire_records(now_ms)
+            self.detector.loads.update_speeds(now_ms)
             self._peer_batches.expire_announcements(now_ms)
         if self._evictions and now_ms >= self._eviction_time_ms:
             interval_ms = _EVICTION_INTERVAL_MS * len(self._epoch.policy.gateways)
@@ -191,7 +203,7 @@ class Executor:
 
     def start_batches(self, *, now_ms: float) -> list[Effect]:
         effects: list[Effect] = []
-        if not self.scheduler.requests or now_ms < self._retry_time_ms:
+        if not self.scheduler.queue.flows or now_ms < self._retry_time_ms:
             return effects
         model_ids = set(filter(self.detector.can_reach_quorum, self._epoch.manifests))
         while plan := self.scheduler.plan_batch(model_ids, now_ms):
@@ -235,7 +247,7 @@ class Executor:
 
     def _apply_policy(self) -> None:
         manifests = self._epoch.manifests
-        self.scheduler.set_policy(manifests, len(self._epoch.policy.gateways))
+        self.scheduler.set_epoch(self._epoch)
         self._worker_pools = {
             model_id: self._worker_pools.get(model_id)
             or {

@@ -5,13 +5,14 @@ No choice here affects what a certificate proves.
 
 import math
 from bisect import bisect_left
-from collections.abc import Collection, Iterable
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field, replace
 from enum import Enum
 from functools import lru_cache
 from typing import Final
 
 from venire.gateway.executor.latency import MAX_SLOWDOWN
+from venire.gateway.executor.loads import NodeLoads
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_COMMITTEE_SIZE
@@ -29,7 +30,7 @@ _VOTES_PER_READMISSION: Final = 100
 # It is also the longest back-off.
 _QUARANTINE_MS: Final = 3_600_000
 _MAX_PENALTY: Final = 2 + math.log2(_QUARANTINE_MS / _BASE_BACKOFF_MS)
-# Neither back-off nor reports reduce the eligible set below this multiple of the dishonest count.
+# Back-off, reports and load never take the eligible set below this multiple of the dishonest count.
 _MIN_ELIGIBLE_FACTOR: Final = 3
 
 
@@ -55,6 +56,7 @@ class NodeConnection:
     model_ids: Collection[bytes]
     invite_key: bytes
     round_trip_ms: float = 0.0
+    macs_per_ms: Mapping[bytes, float] = field(default_factory=dict)  # By model ID, as it states.
 
 
 @dataclass(frozen=True, slots=True)
@@ -130,8 +132,9 @@ class FailureDetector:
         self._readmission_credit = self._readmission_time_ms = 0.0
         # The recent share of checkers that were eligible, and yet sent no timely, valid vote.
         self.failure_rate = 0.0
-        # Rises while over 1 in _VOTES_PER_READMISSION votes arrives late, as in Lifeguard.
+        # Rises while over 1 in _VOTES_PER_READMISSION first messages arrives late, as in Lifeguard.
         self.timeout_factor = 1.0
+        self.loads = NodeLoads(epoch)
         # The upper quartile over the connected nodes, which the dishonest ones cannot raise.
         self.round_trip_ms = 0.0
         self.set_epoch(epoch, dishonest_count=len(epoch.roster))
@@ -157,10 +160,23 @@ class FailureDetector:
         return self._excluded_keys.get(model_id, self._roster)
 
     def encode_excluded(self, model_id: bytes) -> bytes:
-        """Return the bitmap for a commitment, which includes the reported members."""
+        """Return the bitmap of the members that have failed, here or by a report."""
         bits = self._compute_bits(self.get_excluded_keys(model_id))
         bits |= self._reported_bits.get(model_id, 0)
         return bits.to_bytes(math.ceil(bits.bit_length() / 8), "little")
+
+    def choose_excluded(
+        self, model_id: bytes, *, reference_ms: float, median_ms: float, now_ms: float
+    ) -> bytes:
+        """Return the bitmap for a commitment whose tasks take `reference_ms` on that core."""
+        return self.loads.exclude_slow_members(
+            self.encode_excluded(model_id),
+            model_id,
+            reference_ms=reference_ms,
+            median_ms=median_ms,
+            min_count=_MIN_ELIGIBLE_FACTOR * self._dishonest_count,
+            now_ms=now_ms,
+        )
 
     def is_in_eligible_set(self, record: NodeRecord, model_id: bytes) -> bool:
         return (
@@ -223,6 +239,7 @@ class FailureDetector:
         self._min_set_size = compute_eligible_floor(epoch.reference_size) or len(epoch.roster)
         changed_keys = epoch.find_changed_keys(self._epoch)
         self._epoch, self._roster = epoch, epoch.indices.keys()
+        self.loads.set_epoch(epoch)
         if self._excluded_keys.keys() != epoch.manifests.keys():
             self._excluded_keys = {model_id: set() for model_id in epoch.manifests}
             changed_keys.update(self._roster)
@@ -236,12 +253,14 @@ class FailureDetector:
     def set_connection(self, public_key: bytes, connection: NodeConnection, now_ms: float) -> None:
         record = self.get_record(public_key)
         record.connection, record.message_time_ms = connection, now_ms
+        self.loads.set_stated_speeds(public_key, connection.macs_per_ms)
         self._inherit_sanctions(record, now_ms)
         self._end_timeout(record, now_ms)
 
     def remove_connection(self, public_key: bytes) -> None:
         if record := self._records.get(public_key):
             record.connection = replace(record.connection, model_ids=())
+            self.loads.set_stated_speeds(public_key, {})
             self._update_state(record)
 
     def record_message(self, record: NodeRecord, now_ms: float, *, is_ping_reply: bool) -> None:
@@ -276,7 +295,7 @@ class FailureDetector:
         if self.timeout_factor > 1:
             self.timeout_factor -= 1 / VOTES_PER_PENALTY / _VOTES_PER_READMISSION
 
-    def record_late_vote(self) -> None:
+    def record_late_response(self) -> None:
         self.timeout_factor = min(self.timeout_factor + 1 / VOTES_PER_PENALTY, MAX_SLOWDOWN)
 
     def record_missing_votes(self, vote_count: int) -> None:

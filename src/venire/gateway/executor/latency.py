@@ -21,6 +21,8 @@ MIN_TTL_MS: Final = 3_000
 # How much slower than expected a node, a task or a batch may be, as on a CPU without VNNI. Hence
 # it is also the factor by which timeouts back off.
 MAX_SLOWDOWN: Final = 4
+# A node acknowledges a task that takes longer. The message then adds under 1% to the task's cost.
+ACKNOWLEDGEMENT_THRESHOLD_MS: Final = 32
 # The fewest samples whose median ignores an outlier.
 _SAMPLE_COUNT: Final = 3
 # What fits the 10 packets of RFC 6928 once it is compressed. A connection is idle between tasks,
@@ -58,18 +60,14 @@ class LatencyEstimates:
     vote: DurationEstimate = field(default_factory=DurationEstimate)
 
 
-class VoteTimes:
-    """The service times of all committees of one draw, which share the pool and the uplink."""
+class MedianTime:
+    """The median over all committees of one draw, which share the pool and the uplink."""
 
     def __init__(self) -> None:
         self.task_count = 0  # Without extensions.
         self._times_ms: list[float] = []
         # Unknown until a quarter of the members have replied, which the dishonest cannot do alone.
         self.median_ms: float | None = None
-
-    def has_median(self) -> bool:
-        """Return whether `median_ms` is a sample, rather than an extrapolation."""
-        return 0 < self.task_count <= 2 * len(self._times_ms)
 
     def add_sample(self, service_time_ms: float) -> None:
         insort(self._times_ms, service_time_ms)
@@ -78,6 +76,29 @@ class VoteTimes:
         if 2 * count >= median_count:
             # Tasks that share a queue finish at an even rate.
             self.median_ms = self._times_ms[count - 1] * median_count / count
+
+
+@dataclass(frozen=True, slots=True)
+class DrawTimes:
+    """The service times until each member's first message, and until the vote that it announces."""
+
+    response: MedianTime = field(default_factory=MedianTime)
+    finish: MedianTime = field(default_factory=MedianTime)
+
+
+def compute_threshold_ms(task_ms: float, median_vote_ms: float) -> int:
+    """Return the time within which a node may reply without an acknowledgement.
+
+    If short tasks take long, their nodes share saturated cores, and further messages only add load.
+    """
+    is_short = task_ms < ACKNOWLEDGEMENT_THRESHOLD_MS
+    return max(ACKNOWLEDGEMENT_THRESHOLD_MS, round(2 * median_vote_ms * is_short))
+
+
+def compute_margin_ms(task_ms: float) -> float:
+    """Return how much longer than the others a member may take for its first message."""
+    vote_ms = min(MAX_SLOWDOWN * (task_ms + TASK_OVERHEAD_MS), ACKNOWLEDGEMENT_THRESHOLD_MS)
+    return max(vote_ms, task_ms / MAX_SLOWDOWN)
 
 
 def count_round_trips(size_bytes: int) -> int:

@@ -7,6 +7,7 @@ after any prefix.
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import pairwise
 from typing import Final, NamedTuple
 
@@ -80,6 +81,7 @@ class Pipeline:
         *,
         input_root: bytes,
         cost_ms: float,
+        reference_ms: float,
         estimate: latency.DurationEstimate,
         task_ids: Iterator[int],
         detector: FailureDetector,
@@ -90,6 +92,7 @@ class Pipeline:
         self._template = template
         self._manifest = manifest
         self._cost_ms = cost_ms
+        self._reference_ms = reference_ms
         self._estimate = estimate
         self._task_ids = task_ids
         self._detector = detector
@@ -186,6 +189,10 @@ class Pipeline:
         stage.claims.setdefault(execution, {}).setdefault(worker, signatures)
         return True
 
+    def limit_timeouts(self, end_time_ms: float) -> None:
+        for item in self._awaited.values():
+            item.timeout_ms = min(item.timeout_ms, end_time_ms - item.start_time_ms)
+
     def expire_workers(self, *, cutoff_ms: float, now_ms: float) -> None:
         """Stop awaiting the workers that had timed out at `cutoff_ms`."""
         for key, item in list(self._awaited.items()):
@@ -221,10 +228,11 @@ class Pipeline:
         count = min(count, _MAX_WORKER_COUNT - len(stage.workers))
         if count <= 0:
             return []
-        workers = pool.choose_workers(count, [worker for _, worker in self._assignments])
-        workers = workers or pool.choose_workers(count, [*stage.workers, *chosen])
+        choose = partial(pool.choose_workers, count, reference_ms=self._reference_ms, now_ms=now_ms)
+        workers = choose([worker for _, worker in self._assignments])
+        workers = workers or choose([*stage.workers, *chosen])
         if not workers and not awaited_count:
-            workers = pool.choose_workers(count, stage.workers)
+            workers = choose(stage.workers)
         return [self._create_task(stage, workers, now_ms)] if workers else []
 
     def _create_task(self, stage: _Stage, workers: list[NodeRecord], now_ms: float) -> SendTask:
@@ -258,6 +266,7 @@ class Pipeline:
             task_id=task_id,
             sent_ms=now_ms,
             ttl_ms=ttl_ms,
+            deadline_ms=ttl_ms,
             segment_index=stage.segment_index,
             inputs=stage.inputs,
             input_segment_index=stage.segment_index,

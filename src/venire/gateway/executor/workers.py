@@ -2,11 +2,12 @@
 
 from collections import deque
 from collections.abc import Container, Iterator
-from itertools import chain
+from itertools import chain, islice
 from random import Random
 from typing import Final
 
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord, NodeState
+from venire.gateway.executor.latency import ACKNOWLEDGEMENT_THRESHOLD_MS
 
 # Few enough that a worker has proved itself within seconds, and enough to spread the uploads.
 _POOL_SIZE: Final = 8
@@ -31,17 +32,38 @@ class WorkerPool:
         self._candidates.append(first_voter)
 
     def choose_workers(
-        self, worker_count: int, unusable: Container[NodeRecord]
+        self,
+        worker_count: int,
+        unusable: Container[NodeRecord],
+        *,
+        reference_ms: float,
+        now_ms: float,
     ) -> list[NodeRecord]:
-        """Return up to `worker_count` distinct members that the next draw would not exclude."""
+        """Return up to `worker_count` distinct members that have not failed.
+
+        Of a pool's worth of them, each is the one that would finish the task first. Times within
+        the threshold of acknowledgements count as equal, so short tasks rotate over the pool.
+        """
         workers: list[NodeRecord] = []
+        detector, model_id = self._detector, self._model_id
         for index in range(worker_count):
             proven = () if index else self._random.sample(self._proven, len(self._proven))
-            for node in chain(proven, self._iterate_candidates()):
-                is_new = node not in unusable and node not in workers
-                if is_new and self._detector.is_in_eligible_set(node, self._model_id):
-                    workers.append(node)
+            usable = (
+                node
+                for node in chain(proven, self._iterate_candidates())
+                if node not in unusable
+                and node not in workers
+                and detector.is_in_eligible_set(node, model_id)
+            )
+            finish_times_ms: dict[NodeRecord, float] = {}
+            for node in islice(usable, _POOL_SIZE):
+                finish_times_ms[node] = detector.loads.estimate_finish_ms(
+                    node.public_key, model_id, reference_ms=reference_ms, now_ms=now_ms
+                )
+                if finish_times_ms[node] <= ACKNOWLEDGEMENT_THRESHOLD_MS:
                     break
+            if finish_times_ms:
+                workers.append(min(finish_times_ms, key=finish_times_ms.__getitem__))
         return workers
 
     def _iterate_candidates(self) -> Iterator[NodeRecord]:

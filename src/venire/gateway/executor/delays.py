@@ -1,0 +1,152 @@
+"""Measures how long batches queue, which is the signal for congestion control.
+
+Saturated nodes and a saturated uplink delay the claims and the quorums. A saturated log, verifier
+or event loop delays the draw and the settlement.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import Final, Literal, TypeAlias
+
+from venire.gateway.executor.latency import MAX_SLOWDOWN
+from venire.gateway.executor.request import FULL_BATCH_COST_MS
+from venire.gateway.executor.window import TARGET_DELAY_MS
+
+Stage: TypeAlias = Literal["claim", "draw", "check", "settle"]
+
+# The task durations that each stage of the pool takes without queueing. A check waits for its
+# slowest member, which a balanced set keeps within twice the median.
+_POOL_TASK_COUNTS: Final = {"claim": 1, "check": 2}
+# The further ones by which the target grows. Tasks arrive at random, so on a busy pool the slowest
+# of a batch's members has several ahead of it.
+_QUEUED_TASK_COUNT: Final = 6
+# A task's data passes a relay, a link and a decoder in each of a batch's hops, and many times in
+# its check. On 36 machines, a full batch took 250 ms longer than a small one without any queue.
+_TRANSFER_TASK_COUNT: Final = 24
+# Every request waits in the nodes' queues. So beside a flow without a backlog, their delay counts
+# this many times. That of the log does not, since a smaller window hardly relieves a slow log.
+_SHARED_POOL_WEIGHT: Final = 3
+# An overload of other gateways keeps the window small too, so a base time rises only slowly.
+_BASE_TIME_WEIGHT: Final = 1 / 16
+
+
+class BaseTimes:
+    """The duration of each stage without queueing and arithmetic: the lowest seen.
+
+    That of a stage which waits for the log also rises with the round trip to the log.
+    """
+
+    def __init__(self) -> None:
+        # By stage and model ID: the lowest and the latest duration.
+        self._times_ms: dict[tuple[Stage, bytes], tuple[float, float]] = {}
+        # The present round trip without queueing. It is infinite until it is measured.
+        self.log_round_trip_ms = math.inf
+        # By each stage that waits for the log: its lowest duration, and the lowest round trip.
+        self._log_minima_ms: dict[tuple[Stage, bytes], tuple[float, float]] = {}
+
+    def get_base_ms(self, stage: Stage, model_id: bytes) -> float:
+        return self._times_ms.get((stage, model_id), (math.inf,))[0]
+
+    def measure_delay_ms(self, stage: Stage, model_id: bytes, duration_ms: float) -> float:
+        """Record a sample, and return its queueing delay."""
+        base_ms = min(self.get_base_ms(stage, model_id), duration_ms)
+        self._times_ms[stage, model_id] = base_ms, duration_ms
+        if stage in ("draw", "settle") and math.isfinite(self.log_round_trip_ms):
+            base_ms = max(base_ms, self._estimate_log_base_ms((stage, model_id), duration_ms))
+        return max(duration_ms - base_ms, 0.0)
+
+    def _estimate_log_base_ms(self, key: tuple[Stage, bytes], duration_ms: float) -> float:
+        """Record a sample, and return the lowest duration plus the rise of the round trip."""
+        sample = duration_ms, self.log_round_trip_ms
+        min_duration_ms, min_round_trip_ms = map(min, self._log_minima_ms.get(key, sample), sample)
+        self._log_minima_ms[key] = min_duration_ms, min_round_trip_ms
+        return min_duration_ms + self.log_round_trip_ms - min_round_trip_ms
+
+    def raise_times(self) -> None:
+        """The delay persists at the smallest window, so the pool or the log may now be slower."""
+        for key, (base_ms, latest_ms) in self._times_ms.items():
+            rise_ms = min(latest_ms - base_ms, TARGET_DELAY_MS) * _BASE_TIME_WEIGHT
+            # The pool's delay is far more often other gateways' load than a lasting change.
+            rise_ms /= MAX_SLOWDOWN if key[0] in _POOL_TASK_COUNTS else 1
+            self._times_ms[key] = base_ms + rise_ms, latest_ms
+
+
+@dataclass(slots=True, eq=False)
+class BatchDelays:
+    model_id: bytes
+    task_ms: float
+    finished_ms: dict[Stage, float] = field(default_factory=lambda: defaultdict(float))
+    running: tuple[Stage, float] = ("claim", 0.0)  # That stage's delay so far.
+
+
+class Delays:
+    """The *load* is the queueing delay as a share of its target."""
+
+    def __init__(self) -> None:
+        self.base_times = BaseTimes()
+        self.running: list[BatchDelays] = []
+        self.round_trip_ms = 0.0  # The pool's.
+        self.is_pool_shared = False
+        self._finished_load = 0.0  # The mean of the latest batches.
+
+    def get_load(self) -> float:
+        """A rise shows in the running batches before any of them ends."""
+        return max(self._finished_load, self._compute_load(self.running))
+
+    def is_congested(self) -> bool:
+        """Only finished stages count, since one that never ends shows a failure and not load."""
+        return max(self._finished_load, self._compute_load(self.running, is_final=True)) >= 2
+
+    def record_stage(self, batch: BatchDelays, stage: Stage, duration_ms: float) -> None:
+        duration_ms = self._subtract_known_time(batch, stage, duration_ms)
+        delay_ms = self.base_times.measure_delay_ms(stage, batch.model_id, duration_ms)
+        batch.finished_ms[stage] += delay_ms
+        batch.running = stage, 0.0
+
+    def record_running_stage(self, batch: BatchDelays, stage: Stage, duration_ms: float) -> None:
+        duration_ms = self._subtract_known_time(batch, stage, duration_ms)
+        base_ms = self.base_times.get_base_ms(stage, batch.model_id)
+        batch.running = stage, max(duration_ms - base_ms, 0.0)
+
+    def record_batch(self, batch: BatchDelays, *, is_minimal: bool) -> float:
+        """Return the load of a running batch that ends. `is_minimal` describes its window.
+
+        A stall says nothing about the capacity, so one quick batch outweighs it.
+        """
+        load = min(self._compute_load([batch], is_final=True), MAX_SLOWDOWN)
+        # A batch without a check, such as a duplicate, gives only a lower bound.
+        if "check" in batch.finished_ms or load > self._finished_load:
+            self._finished_load = min((self._finished_load + load) / 2, 2 * load)
+        if is_minimal and load > self._get_pool_weight():
+            self.base_times.raise_times()
+        return load
+
+    def _get_pool_weight(self) -> int:
+        return _SHARED_POOL_WEIGHT if self.is_pool_shared else 1
+
+    def _subtract_known_time(self, batch: BatchDelays, stage: Stage, duration_ms: float) -> float:
+        """A claim's duration already lacks the round trips to its worker."""
+        known_ms = _POOL_TASK_COUNTS.get(stage, 0) * batch.task_ms
+        return max(duration_ms - known_ms - self.round_trip_ms * (stage == "check"), 0.0)
+
+    def _compute_load(self, batches: list[BatchDelays], *, is_final: bool = False) -> float:
+        """With `is_final`, the running stages do not count."""
+        if not batches:
+            return 0.0
+        task_ms, weight = max([batch.task_ms for batch in self.running]), self._get_pool_weight()
+        # An extension takes another round trip, and so does a lost packet.
+        allowance_ms = _QUEUED_TASK_COUNT * task_ms + 2 * self.round_trip_ms
+        total_ms = sum(
+            [
+                delay_ms * (weight if stage in _POOL_TASK_COUNTS else 1)
+                for batch in batches
+                for stage, delay_ms in (
+                    *batch.finished_ms.items(),
+                    *[batch.running] * (not is_final),
+                )
+            ]
+        )
+        # The base times are those of small batches, and a large one takes longer to transfer.
+        transfer_ms = _TRANSFER_TASK_COUNT * min(task_ms, FULL_BATCH_COST_MS)
+        return total_ms / len(batches) / (TARGET_DELAY_MS + transfer_ms + weight * allowance_ms)

@@ -1,0 +1,55 @@
+"""Hard cases of `benchmarks.executor` on small pools. The times are virtual, and repeat exactly."""
+
+from dataclasses import replace
+
+import pytest
+
+from benchmarks.executor.cases import CASES, Load
+from benchmarks.executor.network import ModeledNetwork
+
+# Separate machines of unequal speed, whose model costs 400 times what its manifest says.
+VOLUNTEERS = replace(CASES["emulated"], node_count=300, gateway_count=1, warm_up_s=3, duration_s=8)
+
+
+def run_case(case):
+    """Return the network, and each load's latencies in order of start, None for a failure."""
+    network = ModeledNetwork(case)
+    network.clock.run_until(network.end_ms + 10_000)
+    return network, {
+        label: [end - start if is_certified else None for start, end, is_certified in sorted(items)]
+        for label, items in network.clients.results.items()
+    }
+
+
+@pytest.mark.parametrize(
+    "strategy", ["withhold", "acknowledge-only", "postpone", "decline", "claim-fastest"]
+)
+def test_unequal_pool_certifies_a_heavy_model_whose_cost_it_must_learn(strategy):
+    load = Load("heavy", 2_000, model="emulated")
+    _, results = run_case(replace(VOLUNTEERS, loads=(load,), strategy=strategy))
+    assert None not in results["heavy"]
+    assert max(results["heavy"]) < 5_000
+
+
+def test_backlog_of_a_heavy_model_and_short_clauses_of_one_tenant_both_progress():
+    loads = (Load("heavy", 9_000, model="heavy"), Load("short", 600, tenant="heavy"))
+    _, results = run_case(replace(VOLUNTEERS, loads=loads))
+    assert None in results["heavy"] and None not in results["short"]
+    assert sum(latency is not None for latency in results["heavy"]) > 400
+
+
+def test_backlog_of_a_stall_drains_beside_another_tenant():
+    case = replace(CASES["stall"], node_count=100, duration_s=24)
+    _, results = run_case(case)
+    assert None not in results["large"]
+    assert max(results["large"][-2_000:]) < 1_000
+
+
+def test_overloaded_flow_is_rejected_on_arrival():
+    network, _ = run_case(replace(CASES["noisy-tenant"], duration_s=10))
+    waits_ms = [
+        end - start
+        for start, end, is_certified in network.clients.results["noisy"]
+        if not is_certified and start > network.start_ms + 3_000
+    ]
+    assert waits_ms.count(0) > 0.9 * len(waits_ms) > 1_000
