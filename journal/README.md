@@ -41,6 +41,10 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 
 ## Ledger, log and storage
 
+- [The ledger's part of rules version 4](rules-version-4.md)
+- [The set of bound keys](key-set.md)
+- [Repeated work in the replicas and the log](ledger-loop.md)
+- [Does etcd carry the payloads at the ceiling?](log-throughput.md)
 - [The archive as its own process: plan](archive-process.md)
 - [How gateways and signers replicate the ledger](replicas.md)
 - [The disk, catch-up time and CPU of a replica](replica-cost.md)
@@ -71,10 +75,12 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [One segment in memory](segment-residency.md)
 - [Training the clause model](model.md)
 - [Pretrained transformers in integers](transformers.md)
+- [RoBERTa, XLM-R, MPNet and arithmetic version 2](model-families.md)
 - [Pairs, windows and spans](model-inputs-and-outputs.md)
 
 ## Clients and reviews
 
+- [A file job in flat memory, on several cores](file-jobs.md)
 - [What users wait for besides a request](user-waits.md)
 - [Contract review](review.md)
 - [Omitted text and guessed readings](omissions-and-guesses.md)
