@@ -78,3 +78,10 @@ In 40 seeds of 30 s with crashes, pauses, partitions and log faults on 5 gateway
 - A request beyond the hold waits for up to two intervals of 0.2 s and their rounds. A lease took one round.
 - A crash costs every tenant a tenth of a minute's requests. After a crash of all gateways, every bucket is as empty as the emptiest was.
 - During a rolling upgrade from 0.4.0, the gateways of each release apply the limit separately.
+
+## Open: a burst below the limit after a stall
+
+At a load average of 90, `test_rate_limit_holds_across_gateways` once admitted 7 of 15 requests. My first guess was that gateways reject for each other's outdated
+claims. The simulator did not show that in 220 seeds, and rejecting only for spent tokens lowered a flood's share from 158 to 157 without curing anything. With gateways that pause
+for up to 0.4 s, 1 of 90 seeds admits 13. The paused gateway misses a record, estimates the bucket as too empty, and gets no snapshot in time. Whether the real failure had
+that cause is not known. A gateway should apply the records from each round's entries instead of polling the latest ones.

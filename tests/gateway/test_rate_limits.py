@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from contextlib import contextmanager
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -102,6 +103,37 @@ def test_simultaneous_bursts_get_exactly_the_limit(limit):
         counts = sum((count_statuses(cluster, call) for call in calls), Counter())
         assert counts.keys() == {"certified", 429}
         assert limit <= counts["certified"] <= limit * (1 + (cluster.loop.now_s - start_s) / 60)
+
+
+def count_answers_while_gateways_stall(seed):
+    random, calls = Random(seed), []
+    with SimulatedCluster(seed, mean_latency_s=random.choice((0.01, 0.04, 0.08))) as cluster:
+        for _ in range(5):
+            cluster.add_node(None)
+        assert Clients(cluster).wait_for_service(timeout_s=30)
+        store_tenant(cluster, requests_per_minute=15)
+        calls_per_second = random.choice((100, 400, 1000, 10000))
+        for index, name in enumerate(random.sample(GATEWAY_NAMES * 30, 90)):
+            calls.append(start_bulk_call(cluster, [index], gateway=name))
+            cluster.loop.run_for(random.expovariate(calls_per_second))
+        for _ in range(10):
+            process = cluster.machines[random.choice(GATEWAY_NAMES)].process
+            process.is_paused = True
+            cluster.loop.run_for(random.uniform(0, 0.4))
+            process.resume()
+        counts = sum((count_statuses(cluster, call) for call in calls), Counter())
+        assert counts.keys() == {"certified", 429}
+        return counts["certified"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_burst_keeps_to_the_limit_while_gateways_stall(seed):
+    assert 0 < count_answers_while_gateways_stall(seed) <= 16
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an estimated bucket is too empty")
+def test_burst_gets_the_whole_limit_while_gateways_stall():
+    assert count_answers_while_gateways_stall(11) >= 15
 
 
 def test_flood_gets_the_limit_at_a_bounded_number_of_entries():
