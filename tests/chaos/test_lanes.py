@@ -31,7 +31,7 @@ def test_child_processes_of_concurrent_jobs_share_no_core():
 
     affinity, barrier, cores = os.sched_getaffinity(0), Barrier(2), sorted(list_cores()[:2])
     with closing(LanePool([[core] for core in cores])) as pool:
-        futures = [pool.submit(read_beside_another_job, core_count=1) for _ in cores]
+        futures = [pool.submit(read_beside_another_job) for _ in cores]
         assert sorted(future.result() for future in futures) == [[core] for core in cores]
-        assert pool.submit(read_child_cores, core_count=16).result() == cores
+        assert pool.submit(read_child_cores, is_exclusive=True).result() == cores
     assert os.sched_getaffinity(0) == affinity

@@ -28,23 +28,22 @@ def divide_cores(cores, max_lane_count=None):
 
 class LanePool:
     def __init__(self, lanes):
-        self._lanes, self._free_lanes, self._lock = lanes, SimpleQueue(), Lock()
+        self._lane_count, self._free_lanes, self._lock = len(lanes), SimpleQueue(), Lock()
         for lane in lanes:
             self._free_lanes.put(lane)
         self._executor = ThreadPoolExecutor(len(lanes))
 
-    def submit(self, function, *, core_count):
-        """Call `function` on `core_count` cores, or on all lanes if they have fewer."""
-        return self._executor.submit(self._run_pinned, function, core_count)
+    def submit(self, function, *, is_exclusive=False):
+        """Call `function` on one lane, or on all of them."""
+        lane_count = self._lane_count if is_exclusive else 1
+        return self._executor.submit(self._run_pinned, function, lane_count)
 
     def close(self):
         self._executor.shutdown(cancel_futures=True)
 
-    def _run_pinned(self, function, core_count):
-        lanes = []
+    def _run_pinned(self, function, lane_count):
         with self._lock:  # Two jobs that each hold a part of their lanes could deadlock.
-            while sum(map(len, lanes)) < core_count and len(lanes) < len(self._lanes):
-                lanes.append(self._free_lanes.get())
+            lanes = [self._free_lanes.get() for _ in range(lane_count)]
         try:
             # This pins the calling thread alone, and child processes inherit its affinity.
             os.sched_setaffinity(0, [core for lane in lanes for core in lane])

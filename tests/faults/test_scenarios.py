@@ -9,7 +9,7 @@ from functools import cache, partial
 import pytest
 
 from tests.chaos.commands import run_chaos
-from tests.faults.lanes import LANE_CORE_COUNT, LanePool, divide_cores, list_cores
+from tests.faults.lanes import LanePool, divide_cores, list_cores
 from venire.cluster.bench.results import iterate_results
 from venire.cluster.chaos.crashing_gateway import STEPS
 from venire.cluster.chaos.expectations import Observations, check_delay
@@ -18,9 +18,10 @@ from venire.cluster.chaos.scenarios import SCENARIOS
 from venire.cluster.launcher import LocalCluster
 from venire.log.etcd.install import find_or_install_etcd
 
-CORE_COUNTS = {"light-overload": 2 * LANE_CORE_COUNT}
-# The widest and the longest scenarios start first, so that the lanes finish together.
-FIRST_NAMES = ("light-overload", "random-faults", "partitions", "rolling-outages", "lost-disks")
+# These limit their nodes to two cores. A hypervisor can hide that another lane shares those.
+EXCLUSIVE_NAMES = ("light-overload", "noisy-tenant")
+# The longest scenarios start next, so that the lanes finish together.
+FIRST_NAMES = (*EXCLUSIVE_NAMES, "single-failure", "random-faults", "partitions", "rolling-outages")
 NAMES = [*FIRST_NAMES, *(name for name in SCENARIOS if name not in FIRST_NAMES)]
 
 
@@ -35,7 +36,7 @@ def run_scenario(request, tmp_path_factory):
     def start_scenario(name):
         directory = tmp_path_factory.mktemp("history")
         function = partial(run_chaos, "run", name, "--output", directory, "--json")
-        return pool.submit(function, core_count=CORE_COUNTS.get(name, LANE_CORE_COUNT)), directory
+        return pool.submit(function, is_exclusive=name in EXCLUSIVE_NAMES), directory
 
     def wait_for_report(name):
         future, directory = start_scenario(name)
