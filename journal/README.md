@@ -26,6 +26,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 
 ## Scheduling and delivery
 
+- [Using the whole pool](whole-pool.md)
 - [What a node promises](node-backlog.md)
 - [One scheduler, and shared failure reports](scheduler.md)
 - [Scheduling under load](scheduling.md)

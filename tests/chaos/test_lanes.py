@@ -11,7 +11,7 @@ from tests.faults.lanes import LanePool, divide_cores, list_cores
 
 @pytest.mark.parametrize(
     ("core_count", "max_lane_count", "expected_sizes"),
-    [(2, None, [2]), (15, None, [15]), (20, None, [10, 10]), (32, None, [8] * 4), (32, 1, [32])],
+    [(2, None, [2]), (31, None, [31]), (40, None, [20, 20]), (64, None, [16] * 4), (32, 1, [32])],
 )
 def test_cores_are_divided_into_disjoint_lanes(core_count, max_lane_count, expected_sizes):
     lanes = divide_cores(list(range(core_count)), max_lane_count)

@@ -6,7 +6,8 @@ from pathlib import Path
 from queue import SimpleQueue
 from threading import Lock
 
-LANE_CORE_COUNT = 8
+# Lanes of 8 cores failed two scenarios on a slower machine: journal/ci-lanes.md.
+LANE_CORE_COUNT = 16
 
 
 def list_cores():
