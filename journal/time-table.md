@@ -19,7 +19,7 @@ The program prints these figures itself: [measuring](measuring.md).
 
 ## The first table
 
-Commit 7947619, which has the measuring tools and otherwise the request path of 0.4.0. One run. The hosts took 32 to 40 of the 256 cores.
+Commit 7947619, which has the measuring tools and the node's backlog, and otherwise the request path of 0.4.0. One run. The hosts took 32 to 40 of the 256 cores.
 
 **The limit** is the usable cores divided by the least CPU time of an answer: 34 executions of 6 segments, at unit costs measured on these machines with all
 cores busy. That is 8.32 ms: dot products 5.88, transfer 1.57, roots 0.45, signatures and pairings 0.40, decryption 0.03.
@@ -75,3 +75,61 @@ its loop. The scheduler is unchanged. One run, with 25 to 36 cores stolen, so di
 | Check, p50 ms: 90% of the votes; the last | 25; 42 | 96; 158 | 355; 831 |
 
 The tail is as long as before, so CPU savings alone do not raise the sustained rate.
+
+## With the new scheduler
+
+The question: does it raise the main job's rate on unequal machines, and does the emulated pool carry the peak once its cores are not the limit?
+
+Commit d6dfa88 on 36 other machines with 256 cores, which are faster: the least CPU time of an answer is 5.1 to 5.3 ms. Six with 8 cores ran two light
+gateways and a load generator each, and 22 the nodes. Each phase lasted 25 s. It alternated with 718f967 three times, and the hosts took 15 to 33 cores.
+The figures of the two layouts are not comparable.
+
+| Offered a minute | 718f967 | d6dfa88 |
+| --- | --- | --- |
+| 30,000: p50 ms; p99 | 236, 242, 239; 460, 539, 464 | 256, 229, 227; 531, 515, 482 |
+| 30,000: the operator's CPU ms per answer | 26.0, 25.9, 26.9 | 27.3, 25.7, 26.3 |
+| 400,000: p50; p99 | 571, 616, 587; 1,127, 2,143, 1,192 | 521, 496, 508; 1,174, 2,051, 1,399 |
+| 400,000: the nodes' CPU ms per answer | 7.8, 7.8, 7.6 | 7.7, 7.4, 7.3 |
+| 620,000: certified, % | 99.6, 100, 100 | **78.6**, 100, **82.5** |
+| 620,000: p50; p99 | 989, 871, 940; 3,604, 1,976, 1,554 | 1,088, 654, 2,038; rejected, 1,111, rejected |
+
+**The main job is no faster, and at 620,000 it is worse in two runs of three.** No phase from 400,000 up had a p99 under 1 s. In both bad runs the load generator
+also lagged by about 70 ms, which the report marks as invalid. The good run and the first bad one:
+
+| At 620,000 | Good run | Bad run |
+| --- | --- | --- |
+| Goodput; the limit; its share | 620,000; 2,824,000; **22%** | 580,000; 2,690,000; 22% |
+| Queue, ms: half / 90% / 99% of the batches | 106 / 183 / 219 | 160 / 2,672 / 4,899 |
+| Execute | 168 / 256 / 375 | 219 / 428 / 690 |
+| Draw | 52 / 90 / 144 | 88 / 164 / 312 |
+| Check: half of the votes are in | 58 / 95 / 144 | 74 / 161 / 307 |
+| Check: 90% of the votes | 90 / 142 / 213 | 122 / 270 / 460 |
+| Check: the last vote needed | 141 / 251 / 403 | 243 / 539 / 989 |
+| Verify | 5 / 20 / 54 | 8 / 54 / 236 |
+| Settle | 77 / 118 / 175 | 113 / 187 / 340 |
+| Node machines, %: computing, kernel, stolen, waiting | 38, 11, 9, 43 | 34, 11, 13, 43 |
+| Light gateways' machines | 36, 20, 8, 36 | 43, 21, 10, 26 |
+| Machines with a log member and a signer | 35, 14, 3, 47 | 32, 15, 9, 44 |
+
+The disk took at most 1%. The nodes mostly wait, so coordination is now the limit and not their CPU time. In the bad runs the machines of the gateways compute more for fewer
+answers, and even the verification, which never leaves the machine, slows down. Those machines that lost 18 to 28% to their hosts had the least idle time. My guess, which is
+not tested: a gateway that falls behind counts its own slowness as queueing, closes its window and rejects, and the rejections and the clients' repeats then cost its frontends
+and the generator on the same cores more than answers would. The previous executor kept a longer queue and got through. A run with the generators on machines of their own would tell.
+
+**What stands in the way:** that instability; the six serial hops of a full batch, which are its longest stage; 42 executions per committee against 34; and a light
+gateway's loop, which uses 0.6 cores per 50,000 a minute, so that 80 of the 256 cores run no node.
+
+### The emulated pool
+
+`--segment-ms 16 --rate 30000 --warm-up 20 --duration 300` on the same machines, one run. The nodes' speeds are emulated.
+
+| | |
+| --- | --- |
+| Certified | All 149,797: 47% of the pool's limit of 63,226 a minute |
+| A request, p50 and p99; the worst 5 s | 2,011 and 3,318 ms; 4,496 |
+| Queue; execute; draw; verify; settle, p50 ms | 101; 399; 36; 3; 44 |
+| Check, p50 ms: half of the votes; 90%; the last | 268; 683; 1,056 |
+| Tasks per committee | 50.2: 44.2 signers, 2.6 skipped, 1.4 unused and 2 workers |
+| Honest members that were excluded and not paused | 526, which is the balancing |
+
+The signers are that many because the eligible set is near its floor. Batches had 9 requests, and the operator's machines were half idle.

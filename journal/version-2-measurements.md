@@ -128,3 +128,15 @@ valid signatures, in batches of 20.
 
 Recovery from an empty disk is linear in the history: about 15 minutes per day at 30,000 a minute, by
 extrapolation. A recent backup shortens it.
+
+## 0.4.0 against 0.3.0
+
+Both releases ran `venire bench --nodes 4000 --rate 30000 --duration 30 --warm-up 5 --strategy withhold` alternately,
+ on 32 cores of an AMD EPYC whose host took a varying share of them.
+
+| Release | Stolen cores | Certified, % | p50, ms | p99, ms | CPU ms per answer |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 2.3, 0.1, 3.2 | 100, 100, 100 | 235, 197, 390 | 2,950, 578, 816 | 47.8, 44.4, 45.3 |
+| 0.4.0 | 0.1, 3.8, 0.3 | 100, 100, 100 | 208, 414, 209 | 633, 800, 627 | 44.9, 46.6, 45.6 |
+
+With 6.5 cores stolen, a further run of 0.4.0 certified 91.4%, and the rest got 429.

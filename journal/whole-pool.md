@@ -152,7 +152,8 @@ All three certified everything beside the flooding gateway, with 47 to 50 execut
 
 ## What remains
 
-- The emulated pool on real processes, for 5 minutes, on enough cores. Longer emulated steps, or batches that grow while the operator is the limit, would fit it on 32.
+- [On 36 machines](time-table.md#with-the-new-scheduler) the emulated pool carries the peak for 5 minutes, but the shipped model at 620,000 a minute is still rejected in two runs of three.
+- Longer emulated steps, or batches that grow while the operator is the limit, would fit the emulated pool on 32 cores.
 - The window needs about 5 s to reach a heavy pool's rate, so a step from idle misses its target. Keeping a tested size through idle periods is untried.
 - A quiet tenant beside a backlog has a simulated p99 of 1 s, not 0.5 s. Nodes that share cores cannot let its tasks go first.
 - A pool delay of 170 to 500 ms that load does not cause holds a backlog at the smallest window while it shares the pool.
