@@ -99,6 +99,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 
 - [The deterministic simulator](simulator.md)
 - [Checking the promises from outside](fault-tests.md)
+- [Fault scenarios in lanes](ci-lanes.md)
 - [Making the test suite pass every time](test-reliability.md)
 - [The load generator](load-generator.md)
 - [Site tests of version 1](version-1-site-tests.md)
