@@ -28,7 +28,7 @@ from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
 from venire.protocol.entries import Commit
-from venire.replica.replica import VerifierPools
+from venire.replica.pools import VerifierPools
 from venire.runtime import cancel_tasks, tune_garbage_collector
 
 NODE_COUNT, GATEWAY_COUNT = 4000, 3

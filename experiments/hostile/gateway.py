@@ -34,7 +34,7 @@ from venire.protocol.limits import MAX_DEADLINE_MS, SEGMENT_COUNT
 from venire.protocol.payloads import hash_items
 from venire.protocol.policy import decode_genesis
 from venire.protocol.verifier import Verifier
-from venire.replica.replica import VerifierPools
+from venire.replica.pools import VerifierPools
 from venire.runtime import BackgroundTasks
 from venire.service import run_service
 from venire.tenancy.inputs import commit_input

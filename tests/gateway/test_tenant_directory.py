@@ -12,8 +12,8 @@ from tests.gateway.test_light import alter_rounds, call_gateway
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from venire.archive.erasure import eraser
-from venire.archive.usage import compute_shard, derive_usage_key
-from venire.feed.records import RateRecord, SharedRecords, UsageRecord
+from venire.archive.usage import compute_shard
+from venire.feed.records import RateRecord, SharedRecords, UsageRecord, derive_usage_key
 from venire.gateway.admission.rate_limits import derive_rate_key
 from venire.ledger.schema import SharedRecord
 from venire.protocol.authorization import sign_tenants

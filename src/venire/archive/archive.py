@@ -17,7 +17,7 @@ from venire.feed.interface import RoundUpdate
 from venire.feed.tenant_directory import TenantDirectory
 from venire.replica.config import ReplicaConfig
 from venire.replica.messages import ErasedUsage, FindUnboundKeys, ListErasedUsage, UnboundKeys
-from venire.replica.replica import VerifierPools
+from venire.replica.pools import VerifierPools
 from venire.runtime import BackgroundTasks, run_together
 from venire.tenancy.keyring import Keyring
 

@@ -42,7 +42,8 @@ from venire.replica.messages import (
     UnboundKeys,
 )
 from venire.replica.peers import InboundPeer
-from venire.replica.replica import Replica, VerifierPools
+from venire.replica.pools import VerifierPools
+from venire.replica.replica import Replica
 
 logger = logging.getLogger(__name__)
 

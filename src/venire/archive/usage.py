@@ -5,39 +5,28 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from copy import deepcopy
-from typing import Final, NamedTuple
+from typing import Final
 
-import msgspec
 from msgspec.structs import replace
 
 from venire.archive.follower import Follower
 from venire.archive.usage_counter import EntryUsage, Totals, UnpublishedUsage, add_totals
-from venire.feed.calls import ListUsageWrites
-from venire.feed.errors import RequestError
-from venire.feed.interface import Operations, RoundUpdate
-from venire.feed.records import WITNESS_SEPARATOR, SharedRecords, UsageRecord
-from venire.log.interface import RecordTooLargeError
+from venire.feed.interface import RoundUpdate
+from venire.feed.records import (
+    WITNESS_SEPARATOR,
+    SharedRecords,
+    UsageRecord,
+    UsageWrite,
+    derive_usage_key,
+)
 from venire.protocol.api import MonthlyUsage, UsageReport
-from venire.protocol.encoding import Uint
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import Tenant
 
-_PUBLISH_INTERVAL_S: Final = 10.0
 # The scan of a whole history can take hours, and most of its entries are already published.
 _SCAN_TIMEOUT_S: Final = 5.0
 # The log keeps every version of a record, so each holds only a part of the tenants.
 _SHARD_COUNT: Final = 16
-
-
-class UsageWrite(NamedTuple):
-    shard: Uint
-    previous_version: Uint
-    record: UsageRecord
-
-
-def derive_usage_key(records: SharedRecords, gateway: str, month: str, shard: int) -> bytes:
-    """Stored records under the label `usage/` have no position, so they are only read."""
-    return records.derive_key(f"usage-2/{gateway}/{month}/{shard}".encode(), owner=gateway)
 
 
 def compute_shard(tenant_id: bytes) -> int:
@@ -152,32 +141,3 @@ class UsageMeter:
 
     def _is_published(self, position: int, row: EntryUsage) -> bool:
         return not any(self._iterate_unpublished_tenants(position, row))
-
-
-class UsagePublisher:
-    """Keeps no state. Each write is a compare-and-set, so a stale or repeated one has no effect."""
-
-    def __init__(self, gateway_name: str, records: SharedRecords, operations: Operations) -> None:
-        self._gateway_name = gateway_name
-        self._records = records
-        self._operations = operations
-
-    async def run(self) -> None:
-        while True:
-            await asyncio.sleep(_PUBLISH_INTERVAL_S)
-            await self.publish_usage()
-
-    async def publish_usage(self) -> None:
-        with suppress(RequestError, msgspec.DecodeError, UnicodeError):
-            body = await self._operations.perform_operation(
-                ListUsageWrites(self._gateway_name), is_authenticated=True
-            )
-            writes = msgspec.msgpack.decode(body, type=list[UsageWrite])
-            await asyncio.gather(*map(self._write_record, writes))
-
-    async def _write_record(self, write: UsageWrite) -> None:
-        key = derive_usage_key(self._records, self._gateway_name, write.record.month, write.shard)
-        with suppress(RequestError, RecordTooLargeError):
-            await self._records.put_value(
-                key, write.record, previous_version=write.previous_version
-            )

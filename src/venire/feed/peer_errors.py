@@ -5,7 +5,7 @@ from typing import Final
 
 from venire.ledger.ledger import Ledger
 from venire.protocol.policy import Policy, SignerSpec
-from venire.replica.replica import STALL_TIMEOUT_S
+from venire.replica.peers import STALL_TIMEOUT_S
 
 NO_RESPONSE: Final = "no response"
 # Above the skew between confirmed clocks, which is 5 s.

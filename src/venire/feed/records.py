@@ -137,3 +137,14 @@ class SharedRecords:
                 value = None
             cached = self._decoded_rows[key] = row, VersionedValue(row.version, value, row.gateway)
         return cached[1]
+
+
+class UsageWrite(NamedTuple):
+    shard: Uint
+    previous_version: Uint
+    record: UsageRecord
+
+
+def derive_usage_key(records: SharedRecords, gateway: str, month: str, shard: int) -> bytes:
+    """Stored records under the label `usage/` have no position, so they are only read."""
+    return records.derive_key(f"usage-2/{gateway}/{month}/{shard}".encode(), owner=gateway)

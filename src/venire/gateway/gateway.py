@@ -14,7 +14,6 @@ from typing import Any, Final, NamedTuple
 
 from prometheus_client import CollectorRegistry
 
-from venire.archive.usage import UsagePublisher
 from venire.feed.calls import CallHandler, Settings
 from venire.feed.interface import Operations, Reads, RoundUpdate, Store
 from venire.feed.lease import read_boot_time_ms
@@ -39,11 +38,12 @@ from venire.gateway.monitoring.latency import TimedLog
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.operations import OperationService
+from venire.gateway.usage_publisher import UsagePublisher
 from venire.protocol.api import GatewayProgress
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
 from venire.replica.peers import PeerMesh
-from venire.replica.replica import VerifierPools
+from venire.replica.pools import VerifierPools
 from venire.runtime import BackgroundTasks
 from venire.tenancy.secret_file import SecretFile
 

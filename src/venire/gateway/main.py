@@ -9,7 +9,7 @@ from venire.gateway.light_gateway import LightGateway
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.model.weights import read_shipped_model_id
 from venire.protocol.policy import decode_genesis
-from venire.replica.replica import VerifierPools
+from venire.replica.pools import VerifierPools
 from venire.runtime import tune_garbage_collector
 from venire.service import run_service
 

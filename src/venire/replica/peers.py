@@ -31,6 +31,8 @@ SIGNER_POLL_INTERVAL_S: Final = 0.2
 _OTHER_ROLE_POLL_INTERVAL_S: Final = 0.5
 # A peer that has answered no poll for this long counts as down.
 STATUS_TIMEOUT_S: Final = 0.5
+# Longer than the idle heartbeat plus an election of the log's leader.
+STALL_TIMEOUT_S: Final = 2.5
 # A new connection recovers from a partition sooner than TCP's retransmission back-off.
 RECONNECT_TIMEOUT_S: Final = 3.0
 # An honest peer sends 10 polls, and at most 50 fetches and 40 announcements a second.

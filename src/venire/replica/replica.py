@@ -20,7 +20,6 @@ from venire.ledger.ranges import RoundRange
 from venire.ledger.rocks import DiskFullError
 from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
-from venire.protocol import bls
 from venire.protocol.entries import Entry, LoggedEntry, Settle, encode_record
 from venire.protocol.header import Header, SignedHeader
 from venire.protocol.limits import MAX_RULES_VERSION
@@ -32,11 +31,11 @@ from venire.replica.config import ReplicaConfig
 from venire.replica.gaps import fill_payload_gaps
 from venire.replica.maintenance import StoreMaintenance
 from venire.replica.messages import Proposal, Status
-from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, PeerMesh
-from venire.replica.processes import ProcessPool
+from venire.replica.peers import POLL_INTERVAL_S, STALL_TIMEOUT_S, InboundPeer, PeerMesh
+from venire.replica.pools import VerifierPools, preload_roster_keys
 from venire.replica.shares import ShareCollector
 from venire.replica.transfer import StagedRange, build_transfer
-from venire.runtime import run_together, sleep_aligned, split_chunks
+from venire.runtime import run_together, sleep_aligned
 from venire.transport.messaging import PeerError
 
 logger = logging.getLogger(__name__)
@@ -51,11 +50,7 @@ _REPLAYED_ROUNDS_PER_LOOP_ITERATION: Final = 32
 # Rounds that arrive during one recovery share the next. With one round per job and loop
 # iteration, a busy replica falls behind the beacon.
 _MAX_RECOVERED_ROUND_COUNT: Final = 16
-# Longer than the idle heartbeat plus an election of the log's leader.
-STALL_TIMEOUT_S: Final = 2.5
 _GAP_CHECK_INTERVAL_S: Final = 2.0
-# Small jobs, so that preloading delays a verification by about a millisecond at most.
-_PRELOAD_KEY_COUNT: Final = 16
 
 
 class LogContradictionError(VenireError):
@@ -72,14 +67,6 @@ class _AgreedRound(NamedTuple):
     header: Header
     shares: dict[int, bytes]  # Unverified, by signer index.
     entries: list[tuple[LoggedEntry, bytes]]
-
-
-class VerifierPools:
-    """Every request waits for the beacon twice, so the beacon never queues behind other work."""
-
-    def __init__(self, config: ReplicaConfig) -> None:
-        self.beacon = ProcessPool(1)
-        self.general = ProcessPool(config.verifier_count)
 
 
 class Replica(ABC):
@@ -360,18 +347,3 @@ class Replica(ABC):
             await self.wait_until(self.is_current)
             await self.store.sync_in_thread()
             await asyncio.to_thread(shutil.rmtree, directory)
-
-
-async def preload_roster_keys(
-    pool: ProcessPool, get_roster: Callable[[], tuple[bytes, ...]]
-) -> None:
-    """Decompressing the keys of one batch on demand would add 18 ms to its settlement."""
-    loaded_roster: tuple[bytes, ...] = ()
-    while True:
-        await asyncio.sleep(1.0)
-        roster = get_roster()
-        if roster is not loaded_roster:
-            new_keys = list(set(roster).difference(loaded_roster))
-            for chunk in split_chunks(new_keys, _PRELOAD_KEY_COUNT):
-                pool.broadcast(bls.preload_keys, chunk)
-            loaded_roster = roster

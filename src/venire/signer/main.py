@@ -1,6 +1,6 @@
 """Starts a signer."""
 
-from venire.replica.replica import VerifierPools
+from venire.replica.pools import VerifierPools
 from venire.restart_approval import consume_restart_approval
 from venire.runtime import tune_garbage_collector
 from venire.service import run_service

@@ -21,7 +21,8 @@ from venire.protocol.entries import Entry, LoggedEntry, Settle, Tick, decode_rec
 from venire.protocol.header import Header
 from venire.replica.messages import Announcement, Poll, Proposal, Query, Share, Status
 from venire.replica.peers import SIGNER_POLL_INTERVAL_S, InboundPeer
-from venire.replica.replica import LogContradictionError, Replica, VerifierPools
+from venire.replica.pools import VerifierPools
+from venire.replica.replica import LogContradictionError, Replica
 from venire.replica.shares import RESENT_ROUND_COUNT, SHARE_WINDOW_ROUND_COUNT
 from venire.runtime import run_together
 from venire.signer.admission import Admission

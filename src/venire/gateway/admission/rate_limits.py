@@ -10,8 +10,6 @@ See journal/rate-limits.md.
 """
 
 import asyncio
-import math
-import time
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -19,6 +17,7 @@ from typing import Final
 
 from venire.feed.errors import OverloadedError, RequestError, UnavailableError
 from venire.feed.interface import Store
+from venire.feed.read_limits import ReadLimits, build_limit_error
 from venire.feed.records import BucketSnapshot, RateRecord, SharedRecords, TokenHold
 from venire.feed.tenant_directory import TenantDirectory
 from venire.feed.upgrades import has_old_rules
@@ -31,10 +30,7 @@ from venire.gateway.admission.buckets import (
 )
 from venire.log.interface import RecordTooLargeError
 from venire.runtime import run_together
-from venire.transport.rates import TokenBucket
 
-# A client may poll each request that it submits this many times, at each gateway.
-_READS_PER_SUBMISSION: Final = 10
 # A gateway's default hold, which is also what its crash costs a tenant, and that of all gateways.
 _MAX_DEFAULT_HOLD_US: Final = CAPACITY_US // 10
 _MAX_TOTAL_DEFAULT_HOLD_US: Final = CAPACITY_US // 2
@@ -80,7 +76,7 @@ class RateLimits:
         self._store = store
         self._records = records
         self._tenant_directory = tenant_directory
-        self._read_buckets: dict[tuple[bytes, int], TokenBucket] = {}
+        self._read_limits = ReadLimits(tenant_directory)
         self._record_keys: dict[str, bytes] = {}
         self._buckets = SharedBuckets(store.name, {}, listed_names=set(), tenant_ids=(), now_us=0)
         # The stored record, unless this process has no count of what was spent under it.
@@ -94,14 +90,7 @@ class RateLimits:
         self._is_draining = False
 
     def take_read_token(self, tenant_id: bytes) -> None:
-        if (limit := self._tenant_directory.rate_limits.get(tenant_id)) is None:
-            return
-        limit *= _READS_PER_SUBMISSION
-        bucket = self._read_buckets.setdefault(
-            (tenant_id, limit), TokenBucket(tokens_per_second=limit / 60, capacity=limit)
-        )
-        if not bucket.take_token(time.monotonic()):
-            raise _build_error(limit, "reads", delay_s=(1 - bucket.token_count) * 60 / limit)
+        self._read_limits.take_token(tenant_id)
 
     def take_submission_tokens(self, tenant_id: bytes, request_key: bytes, count: int) -> bool:
         """Take `count` tokens or none. Return False if the caller must `wait_for_tokens` first.
@@ -131,7 +120,7 @@ class RateLimits:
         if request_key not in claim.request_keys:
             available_us = self._count_claimable_tokens(tenant_id, claim, now_us) - claim.demand_us
             if cost_us > available_us and not self._is_estimating(now_us):
-                raise _build_error(limit, "requests", delay_s=(cost_us - available_us) / 1e6)
+                raise build_limit_error(limit, "requests", delay_s=(cost_us - available_us) / 1e6)
             claim.request_keys.add(request_key)
             claim.demand_us += cost_us
             claim.size_us = max(claim.size_us, claim.demand_us)
@@ -368,8 +357,3 @@ class RateLimits:
 
     def _read_time_us(self) -> int:
         return 1000 * self._store.estimate_log_time_ms()
-
-
-def _build_error(limit: int, unit: str, *, delay_s: float) -> OverloadedError:
-    detail = f"the tenant exceeded its limit of {limit} {unit} per minute"
-    return OverloadedError(detail, math.ceil(min(delay_s, 60)))

@@ -30,7 +30,8 @@ from venire.protocol.errors import VerificationError
 from venire.protocol.limits import MAX_RULES_VERSION
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.policy import Genesis
-from venire.replica.replica import STALL_TIMEOUT_S, VerifierPools, preload_roster_keys
+from venire.replica.peers import STALL_TIMEOUT_S
+from venire.replica.pools import VerifierPools, preload_roster_keys
 from venire.runtime import run_together
 from venire.transport.dialing import parse_address
 
