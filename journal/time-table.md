@@ -133,3 +133,7 @@ gateway's loop, which uses 0.6 cores per 50,000 a minute, so that 80 of the 256 
 | Honest members that were excluded and not paused | 526, which is the balancing |
 
 The signers are that many because the eligible set is near its floor. Batches had 9 requests, and the operator's machines were half idle.
+
+## Rejections beside idle nodes
+
+The question: do the rejections at 620,000 a minute remain when the load generators have machines of their own, and what fills the gateways' processes at that rate?
