@@ -27,6 +27,7 @@ import psutil
 import zstandard
 from aiohttp import web
 
+from venire.client.config import create_https_context, load_client_config
 from venire.client.public_log import EPOCHS, read_page
 from venire.cluster.bench.texts import derive_text, load_texts
 from venire.protocol.api import BulkSubmission
@@ -64,10 +65,10 @@ def wait_for_output(path, process, min_size_bytes):
         time.sleep(0.05)
 
 
-def read_billed_count(config):
-    headers = {"Authorization": f"Bearer {config['api_key']}"}
-    request = urllib.request.Request(f"{config['gateway_urls'][-1]}/v1/usage", headers=headers)
-    with urllib.request.urlopen(request) as response:
+def read_billed_count(client):
+    headers = {"Authorization": f"Bearer {client.api_key}"}
+    request = urllib.request.Request(f"{client.gateway_urls[-1]}/v1/usage", headers=headers)
+    with urllib.request.urlopen(request, context=create_https_context(client.ca_path)) as response:
         return sum(row["request_count"] for row in json.load(response)["usage"])
 
 
@@ -77,7 +78,7 @@ def run_job_with_faults(directory, record_count, texts_path):
     with (directory / "clauses.jsonl").open("w") as file:
         for index in range(record_count):
             print(json.dumps({"text": derive_text(texts, str(index))}), file=file)
-    first_count = read_billed_count(config := json.loads(config_path.read_text()))
+    first_count = read_billed_count(client := load_client_config(config_path))
     processes = json.loads(run_venire("cluster", "status", "--dir", network, "--json"))["processes"]
     gateway = next(item for item in processes if item["role"] == "gateway")
     options = ["--config", config_path, "--file", file.name, "--output", output_path]
@@ -90,8 +91,8 @@ def run_job_with_faults(directory, record_count, texts_path):
         time.sleep(2)
         run_venire("cluster", "start", "--dir", network, gateway["name"])
     assert job.returncode == 0
-    run_venire("export", "--url", config["gateway_urls"][-1], "--output", directory / "log")
-    billed_count = read_billed_count(config) - first_count
+    run_venire("export", "--url", client.gateway_urls[-1], "--output", directory / "log")
+    billed_count = read_billed_count(client) - first_count
     click.echo(
         f"two kills: {billed_count:,} billed for {record_count:,}, "
         f"{output_path.stat().st_size / record_count:.0f} bytes of output each"
