@@ -58,10 +58,17 @@ async def measure_cpu_time_us(create_result, expected_status, waiting_count, req
     key = SimpleNamespace(key_hash=hash_api_key("key"), expiry_time=None, is_auditor=False)
     backend.authenticator = Authenticator([Tenant("tenant", bytes(16), [key])])
     backend.authenticator.lease_end_ms = math.inf
-    backend.models = SimpleNamespace(find_model_id=lambda *_: bytes(32), is_explicit=bool)
+    backend.models = SimpleNamespace(
+        find_model_id=lambda *_: bytes(32),
+        is_explicit=bool,
+        manifests={bytes(32): load_model(DEFAULT_MODEL_PATH).manifest},
+    )
     backend.connection_made(StubTransport(len))
-    send_call = backend.send_call
-    backend.send_call = lambda *call: (call_ids.append(call[0]), send_call(*call))
+    send_submit = backend.send_submit
+    backend.send_submit = lambda submit, mailbox: (
+        call_ids.append(submit.reads[0].call_id),
+        send_submit(submit, mailbox),
+    )
     counter = ResponseCounts(1).get_counter(0)
     routes = InferenceRoutes(RequestClient(backend), counter).list_routes()
     owner = connections.HttpServer(Router(routes, backend, counter))

@@ -9,10 +9,9 @@ from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
-from venire.feed.calls import Submit
 from venire.feed.errors import OverloadedError, PrunedError
 from venire.gateway.admission import detached_calls
-from venire.gateway.admission.service import RequestService
+from venire.gateway.admission.unappended import UnappendedRequests
 from venire.gateway.executor import scheduler
 from venire.gateway.source.calls import RemoteCalls
 from venire.protocol.api import Submission
@@ -95,16 +94,15 @@ def test_bulk_items_that_outwait_their_deadline_before_admission_get_429(network
     cluster, _ = network
     service = cluster.gateways[cluster.machines["gateway-0"].process]._requests
     with monkeypatch.context() as patch:
-        patch.setattr(service._queue_event, "set", lambda: None)
+        patch.setattr(service._queues._event, "set", lambda: None)
         call = start_bulk_call(cluster, range(50), deadline_ms=1_000)
         cluster.loop.run_for(5)
     # Serving the reads first, as a long queue of submissions does, must not change the results.
-    queue_key = TENANT.tenant_id, Submit
-    submissions = service._queues.pop(queue_key)
-    service._queue_event.set()
+    groups = service._queues._groups.pop(TENANT.tenant_id)
+    service._queues._event.set()
     cluster.loop.run_for(1)
-    service._queues[queue_key] = submissions
-    service._queue_event.set()
+    service._queues._groups[TENANT.tenant_id] = groups
+    service._queues._event.set()
     assert count_statuses(cluster, call) == {429: 50}
 
 
@@ -147,7 +145,7 @@ def test_call_that_can_never_fit_the_rate_limit_is_told_so(network):
 
 def test_call_with_a_bound_text_gets_no_429(network, monkeypatch):
     cluster, clients = network
-    monkeypatch.setattr(RequestService, "_is_overloaded", lambda *_: True)
+    monkeypatch.setattr(UnappendedRequests, "_is_overloaded", lambda *_: True)
     block_tasks(cluster)
     call = start_call(cluster, range(3), deadline_ms=1_000)
     cluster.loop.run_for(0.1)
@@ -162,7 +160,7 @@ def test_unused_tokens_are_returned(network, is_cancelled):
     call = start_call(cluster, range(200)) if is_cancelled else start_bulk_call(cluster, [0] * 200)
     if is_cancelled:
         service = cluster.gateways[cluster.machines["gateway-0"].process]._requests
-        while not (service._leases or call.done()):
+        while not (service._groups or call.done()):
             cluster.loop.run_for(0.001)
         call.cancel()
     cluster.loop.run_for(1)
@@ -173,7 +171,7 @@ def test_unused_tokens_are_returned(network, is_cancelled):
 def test_light_gateways_retry_does_not_get_the_429_of_its_sources_request(network, monkeypatch):
     cluster, clients = network
     source, _, light = cluster.list_machines("gateway")
-    monkeypatch.setattr(RequestService, "_is_overloaded", lambda *_: True)
+    monkeypatch.setattr(UnappendedRequests, "_is_overloaded", lambda *_: True)
     # The lookup reports a binding that the source has yet to see.
     monkeypatch.setattr(RemoteCalls, "is_bound", lambda *_: True)
     block_tasks(cluster)
@@ -190,7 +188,7 @@ def test_erasure_binds_the_tenants_waiting_requests(network):
     cluster.loop.run_for(0.1)
     with pytest.MonkeyPatch.context() as patch:
         # A stalled gateway would bind the request anyway.
-        patch.setattr(RequestService, "release_waiting_requests", lambda _: None)
+        patch.setattr(UnappendedRequests, "release_waiting_requests", lambda _: None)
         store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
     assert count_bound_requests(cluster, ["id"]) == 1
 
@@ -199,12 +197,12 @@ def test_bulk_items_that_await_their_admission_outlive_their_call(network, monke
     cluster, _ = network
     service = cluster.gateways[cluster.machines["gateway-0"].process]._requests
     with monkeypatch.context() as patch:
-        patch.setattr(service._queue_event, "set", lambda: None)
+        patch.setattr(service._queues._event, "set", lambda: None)
         call = start_bulk_call(cluster, range(20))
         cluster.loop.run_for(0.1)
         call.cancel()
         cluster.loop.run_for(0.1)
-    service._queue_event.set()
+    service._queues._event.set()
     cluster.loop.run_for(1)
     assert count_bound_requests(cluster, range(20)) == 20
 
@@ -247,21 +245,22 @@ def test_disconnect_drops_the_texts_of_a_large_atomic_call(network, gateway):
 
 
 @pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
-def test_retry_of_an_atomic_call_outlives_the_first_call(network, monkeypatch, gateway):
+@pytest.mark.parametrize("text_count", [1, 20])
+def test_retry_outlives_the_first_call(network, monkeypatch, gateway, text_count):
     cluster, _ = network
     service = cluster.gateways[cluster.machines[gateway].process]._requests
     unblock_tasks = block_tasks(cluster)
-    first_call = start_call(cluster, range(20), gateway=gateway)
+    first_call = start_call(cluster, range(text_count), gateway=gateway)
     cluster.loop.run_for(0.1)
     with monkeypatch.context() as patch:
-        patch.setattr(service._queue_event, "set", lambda: None)
-        retry = start_call(cluster, range(20), gateway=gateway)
+        patch.setattr(service._queues._event, "set", lambda: None)
+        retry = start_call(cluster, range(text_count), gateway=gateway)
         cluster.loop.run_for(0.1)
         first_call.cancel()
         cluster.loop.run_for(0.1)
-    service._queue_event.set()
+    service._queues._event.set()
     unblock_tasks()
-    assert count_statuses(cluster, retry) == {"certified": 20}
+    assert count_statuses(cluster, retry) == {"certified": text_count}
 
 
 @pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
@@ -281,12 +280,12 @@ def test_queued_items_of_ended_calls_have_a_memory_limit(network, monkeypatch):
     monkeypatch.setattr(detached_calls, "_MAX_SIZE_BYTES", 20_000)
     for request_ids in (range(20), range(20, 40)):
         with monkeypatch.context() as patch:
-            patch.setattr(service._queue_event, "set", lambda: None)
+            patch.setattr(service._queues._event, "set", lambda: None)
             call = start_bulk_call(cluster, request_ids)
             cluster.loop.run_for(0.1)
             call.cancel()
             cluster.loop.run_for(0.1)
-        service._queue_event.set()
+        service._queues._event.set()
         cluster.loop.run_for(1)
         assert count_bound_requests(cluster, request_ids) == 10
 
@@ -294,7 +293,7 @@ def test_queued_items_of_ended_calls_have_a_memory_limit(network, monkeypatch):
 def test_tensor_call_that_binds_a_waiting_request_is_not_shed(network, monkeypatch):
     cluster, _ = network
     block_tasks(cluster)
-    monkeypatch.setattr(RequestService, "_is_overloaded", lambda *_: True)
+    monkeypatch.setattr(UnappendedRequests, "_is_overloaded", lambda *_: True)
     start_call(cluster, ["shared"], deadline_ms=2_000)
     cluster.loop.run_for(0.1)
     call = start_call(cluster, ["shared", "new"], deadline_ms=1_000)
@@ -310,13 +309,13 @@ def test_erasure_rejects_items_that_await_their_admission(
     cluster, _ = network
     service = cluster.gateways[cluster.machines[gateway].process]._requests
     with monkeypatch.context() as patch:
-        patch.setattr(service._queue_event, "set", lambda: None)
+        patch.setattr(service._queues._event, "set", lambda: None)
         call = start_call(cluster, range(20), gateway=gateway, is_bulk=True, is_atomic=is_atomic)
         cluster.loop.run_for(0.1)
         if is_cancelled:
             call.cancel()
         store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
-    service._queue_event.set()
+    service._queues._event.set()
     cluster.loop.run_for(1)
     assert count_bound_requests(cluster, range(20)) == 0
     assert is_cancelled or count_statuses(cluster, call) == {429: 20}

@@ -60,11 +60,11 @@ def test_deletion_reaches_a_bulk_item_that_awaits_its_admission(network, monkeyp
     cluster, _ = network
     service = cluster.gateways[cluster.machines[gateway].process]._requests
     with monkeypatch.context() as patch:
-        patch.setattr(service._queue_event, "set", lambda: None)
+        patch.setattr(service._queues._event, "set", lambda: None)
         call = start_bulk_call(cluster, range(3), gateway=gateway)
         cluster.loop.run_for(0.1)
         assert delete_requests(cluster, [1], gateway) == {None: 1}
-    service._queue_event.set()
+    service._queues._event.set()
     assert count_statuses(cluster, call) == {"certified": 2, 410: 1}
     assert_tombstone(network, "1")
 

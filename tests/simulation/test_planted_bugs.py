@@ -11,7 +11,7 @@ from tests.simulation.storage import DiskStore
 from venire.archive.follower import Follower
 from venire.archive.reads.answers import AnswerReader
 from venire.feed.calls import Answer
-from venire.gateway.admission.service import RequestService
+from venire.gateway.admission.unappended import UnappendedRequests
 from venire.gateway.executor.executor import Executor
 from venire.gateway.executor.failure_detector import FailureDetector, NodeState
 from venire.ledger.ledger import Ledger
@@ -62,7 +62,7 @@ def test_p3_detects_an_acknowledgment_before_the_append(wrap_method):
         else:
             original(service, caller, read)
 
-    wrap_method(RequestService, "_start_read", acknowledge_early)
+    wrap_method(UnappendedRequests, "start_read", acknowledge_early)
     assert_detected("P3", "UnknownRequestError", "disturb_log", requests_per_second=30.0)
 
 

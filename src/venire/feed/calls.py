@@ -44,23 +44,27 @@ class Read(Message, frozen=True):
     model_name: str | None = None
 
 
-class Submit(Message, frozen=True):
-    """Binds and executes the request of `read` unless it is known, and then performs `read`."""
+class SubmitOptions(Struct, frozen=True, array_like=True, gc=False):
+    """What the texts of one `Submit` share."""
 
-    read: Read
+    tenant_id: bytes
     model_id: bytes
     timeout_ms: int
-    is_bulk: bool
     arrival_time_ms: float  # By the monotonic clock, which all processes of a machine share.
-    # Shared by the submissions of a call with several texts, which are admitted together.
-    group_id: int | None = None
-    # The submissions of an atomic call, which all get 429 if one does. 0 for any other call.
-    atomic_count: int = 0
     # The tenant's, when the call was authenticated. A later cutoff prevents the admission.
-    erased_before_ms: int = 0
+    erased_before_ms: int
+    is_bulk: bool
+    is_atomic: bool  # Whether all texts get 429 if one does.
     # An atomic call whose retry reuses what it has bound, and whose caller cannot use a refusal.
     # It fails at its deadline instead of being bound, and only `is_bulk` lowers its priority.
-    is_reusable: bool = False
+    is_reusable: bool
+
+
+class Submit(Message, frozen=True):
+    """Binds and executes the request of each read unless it is known, and then performs it."""
+
+    reads: list[Read]
+    options: SubmitOptions
 
 
 class Cancel(Message, frozen=True):

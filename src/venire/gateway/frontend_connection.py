@@ -19,11 +19,12 @@ class _CallHead(msgspec.Struct, array_like=True):
     """The first two elements of any call."""
 
     tag: str
-    first_field: "int | _CallHead"  # A `Submit` starts with its `Read`.
+    first_field: "int | list[_CallHead]"  # A `Submit` starts with its reads.
 
-    def get_call_id(self) -> int:
-        field = self.first_field
-        return field if isinstance(field, int) else field.get_call_id()
+    def list_call_ids(self) -> list[int]:
+        if isinstance(self.first_field, int):
+            return [self.first_field]
+        return [call_id for read in self.first_field for call_id in read.list_call_ids()]
 
 
 class FrontendConnection(ChildConnection[list[msgspec.Raw] | None]):
@@ -45,8 +46,9 @@ class FrontendConnection(ChildConnection[list[msgspec.Raw] | None]):
             try:
                 self._handler.handle_call(self, _CALL_DECODER.decode(data))
             except Exception as error:  # A defect must not let one call end every gateway.
-                call_id = msgspec.msgpack.decode(data, type=_CallHead).get_call_id()
-                self.send_result(messages.Failure.from_error(call_id, error))
+                failure = messages.Failure.from_error(0, error)
+                for call_id in msgspec.msgpack.decode(data, type=_CallHead).list_call_ids():
+                    self.send_result(msgspec.structs.replace(failure, call_id=call_id))
 
     def update_settings(
         self, settings: messages.Settings, *, lease_end_ms: float, log_time_offset_ms: float

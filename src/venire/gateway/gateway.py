@@ -14,15 +14,17 @@ from typing import Any, Final, NamedTuple
 
 from prometheus_client import CollectorRegistry
 
-from venire.feed.calls import CallHandler, Settings
+from venire.feed.calls import Settings
 from venire.feed.interface import Operations, Reads, RoundUpdate, Store
 from venire.feed.lease import read_boot_time_ms
 from venire.feed.records import SharedRecords
 from venire.feed.tenant_directory import TenantDirectory
 from venire.gateway.admission.binder import RequestBinder
+from venire.gateway.admission.lookups import BindingLookups
 from venire.gateway.admission.own_answers import OwnAnswers
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.gateway.admission.service import RequestService
+from venire.gateway.admission.unappended import UnappendedRequests
 from venire.gateway.call_router import CallRouter
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
@@ -72,6 +74,7 @@ class Gateway(ABC):
         store_operations: Operations,
         registrar: Registrar,
         peers: PeerMesh,
+        lookups: BindingLookups | None = None,
     ) -> None:
         genesis = decode_genesis(config.genesis_path.read_bytes())
         network_id = genesis.compute_network_id()
@@ -107,11 +110,18 @@ class Gateway(ABC):
         )
         self._usage_publisher = UsagePublisher(config.name, self._records, store_operations)
         self._rate_limits = RateLimits(store, self._records, self.tenant_directory)
-        self._requests = RequestService(
+        self._unappended = UnappendedRequests(
             store=store,
             reads=self._own_answers,
             binder=binder,
             driver=self.driver,
+            health=self._health,
+        )
+        self._requests = RequestService(
+            store=store,
+            lookups=lookups,
+            unappended=self._unappended,
+            scheduler=self.driver.executor.scheduler,
             keyring=keyring,
             rate_limits=self._rate_limits,
             health=self._health,
@@ -138,13 +148,11 @@ class Gateway(ABC):
             get_progress=self._get_progress,
             tasks=self._tasks,
         )
-        self._router = CallRouter(self._requests, operations)
+        self._router = CallRouter(self._requests, self._unappended, operations)
         self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
-        handler = self._create_frontend_handler()
-        self._frontends = {FrontendConnection(handler): end for end in children.frontend_sockets}
-
-    def _create_frontend_handler(self) -> CallHandler:
-        return self._router
+        self._frontends = {
+            FrontendConnection(self._router): end for end in children.frontend_sockets
+        }
 
     @abstractmethod
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]: ...
@@ -215,7 +223,7 @@ class Gateway(ABC):
             self.registrar.handle_round()
             self._handle_store_round(update)
             # These two need the requests that the driver is about to remove.
-            self._requests.handle_round(update)
+            self._unappended.handle_round(update)
             self._own_answers.handle_round(update)
             self.driver.handle_round(
                 RoundSummary(
@@ -238,7 +246,7 @@ class Gateway(ABC):
             )
             base_times = self.driver.executor.scheduler.delays.base_times
             base_times.log_round_trip_ms = self._store.lease.estimate_log_round_trip_ms()
-            self._requests.release_waiting_requests()
+            self._unappended.release_waiting_requests()
             if not self._store.is_serving:  # Another gateway may finish the requests.
                 self._own_answers.release_reads()
             self._history.check_catch_up()
@@ -253,13 +261,13 @@ class Gateway(ABC):
         # Log time is known once a lease has begun.
         log_time_ms = store.estimate_log_time_ms() if math.isfinite(lease_end_ms) else -math.inf
         offset_ms = log_time_ms - read_boot_time_ms()
-        self._requests.bind_erased_requests(directory.tenants, lease_end_ms=lease_end_ms)
+        self._unappended.bind_erased_requests(directory.tenants, lease_end_ms=lease_end_ms)
         acknowledgements = [
             frontend.update_settings(
                 settings, lease_end_ms=lease_end_ms, log_time_offset_ms=offset_ms
             )
             for frontend in self._frontends
         ]
-        is_incomplete = lease.may_have_retired_holder() or self._requests.has_erased_appends()
+        is_incomplete = lease.may_have_retired_holder() or self._unappended.has_erased_appends()
         if has_current_tenants and all(acknowledgements) and not is_incomplete:
             self._confirmed_round = lease.applied_round

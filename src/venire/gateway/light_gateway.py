@@ -8,7 +8,6 @@ from typing import Any, Final
 
 from prometheus_client import ProcessCollector
 
-from venire.feed.calls import CallHandler
 from venire.feed.interface import RoundUpdate
 from venire.feed.messages import TenantsProof
 from venire.gateway.admission.lookups import BindingLookups
@@ -54,15 +53,12 @@ class LightGateway(Gateway):
             store_operations=self._calls,
             registrar=RosterRegistrar(self._remote_store),
             peers=self._peers,
+            lookups=BindingLookups(self._sources),
         )
         ProcessCollector(registry=self._registry)
 
-    def _create_frontend_handler(self) -> CallHandler:
-        self._lookups = BindingLookups(self._sources, self._router)
-        return self._lookups
-
     def _find_unbound_keys(self, keys: Collection[bytes]) -> set[bytes]:
-        return self._lookups.find_delayed_keys(keys) | self._requests.find_unbound_keys(keys)
+        return self._requests.find_unbound_keys(keys)
 
     def _handle_tenants_proof(self, proof: TenantsProof) -> None:
         self.tenant_directory.add_proof(proof)

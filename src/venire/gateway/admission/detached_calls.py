@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import Final
 
-from venire.feed.calls import Submit
+from venire.feed.calls import Read
 from venire.feed.interface import CallKey
 
 # A tenant may hold as many bytes as remain free.
@@ -19,13 +19,12 @@ class DetachedCalls:
         self._tenant_sizes_bytes: Counter[bytes] = Counter()
         self._size_bytes = 0
 
-    def reserve_memory(self, call_key: CallKey, submit: Submit) -> bool:
-        """Return whether `submit` outlives its call. Only an item of `/v1/bulk` can."""
-        tenant_id = submit.read.tenant_id
-        is_full = self._tenant_sizes_bytes[tenant_id] + self._size_bytes >= _MAX_SIZE_BYTES
-        if is_full or not submit.is_bulk or submit.atomic_count:
+    def reserve_memory(self, call_key: CallKey, read: Read) -> bool:
+        """Return whether the submission of `read` may outlive its call."""
+        tenant_id = read.tenant_id
+        if self._tenant_sizes_bytes[tenant_id] + self._size_bytes >= _MAX_SIZE_BYTES:
             return False
-        size_bytes = _SUBMIT_SIZE_BYTES + len(submit.read.text or b"")
+        size_bytes = _SUBMIT_SIZE_BYTES + len(read.text or b"")
         self._reservations[call_key] = tenant_id, size_bytes
         self._tenant_sizes_bytes[tenant_id] += size_bytes
         self._size_bytes += size_bytes

@@ -92,9 +92,14 @@ class Backend(ProcessConnection[_Incoming]):
     def create_call_id(self) -> int:
         return next(self._call_ids)
 
-    def send_call(self, call_id: int, call: messages.Call, mailbox: Mailbox) -> None:
-        self._mailboxes[call_id] = mailbox
+    def send_call(self, call: messages.Read | messages.Perform, mailbox: Mailbox) -> None:
+        self._mailboxes[call.call_id] = mailbox
         self._queue_call(call)
+
+    def send_submit(self, submit: messages.Submit, mailbox: Mailbox) -> None:
+        for read in submit.reads:
+            self._mailboxes[read.call_id] = mailbox
+        self._queue_call(submit)
 
     def cancel_read(self, read: messages.Read) -> None:
         if self._mailboxes.pop(read.call_id, None):
@@ -152,7 +157,7 @@ class Backend(ProcessConnection[_Incoming]):
 
     async def _fetch_result(self, call: messages.Perform) -> messages.Result:
         mailbox = Mailbox()
-        self.send_call(call.call_id, call, mailbox)
+        self.send_call(call, mailbox)
         try:
             if results := await mailbox.take_results(self._loop.time() + CALL_TIMEOUT_S):
                 return results[0]

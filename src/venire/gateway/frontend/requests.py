@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.errors import VenireError
-from venire.feed.calls import Answer, EraseRequest, Failure, Read, Submit
+from venire.feed.calls import Answer, EraseRequest, Failure, Read, Submit, SubmitOptions
 from venire.feed.errors import UnavailableError, UnknownRequestError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
 from venire.gateway.frontend.models import UnknownModelError
@@ -33,27 +33,17 @@ _MAX_MODEL_NAME_LENGTH: Final = 63
 ItemResults: TypeAlias = list[tuple[int, Reply | VenireError]]
 
 
-class _SubmitOptions(NamedTuple):
-    """The fields of `Submit` that the items of a call share."""
-
-    is_bulk: bool
-    arrival_time_ms: float
-    group_id: int | None
-    is_reusable: bool
-
-
 class _Item(NamedTuple):
     item_index: int
     request_id: str
-    model_input: ModelInput | None
-    call: Submit | Read
-    timeout_ms: int | None = None  # None unless the item is a submission.
-    # For a submission that can only be a retry: its result if the ID is not bound. `call` then
-    # lacks the text until the ID is known to be bound.
+    read: Read
+    # The next fields are those of a submission.
+    model_input: ModelInput | None = None
+    timeout_ms: int = 0
+    model_id: bytes = b""  # Empty if the submission can only be a retry.
+    # The result of such a submission if its ID is not bound. `read` lacks the text until the ID is
+    # known to be bound.
     unbound_error: VenireError | None = None
-
-    def get_read(self) -> Read:
-        return self.call.read if isinstance(self.call, Submit) else self.call
 
 
 class _Exchange:
@@ -70,22 +60,19 @@ class _Exchange:
         # For each item that an earlier submission bound with a later deadline, the time to wait.
         self._next_waits_ms: list[int] = []
 
-    def send_item(self, item: _Item) -> None:
-        call_id = item.get_read().call_id
-        self.items[call_id] = item
-        self._backend.send_call(call_id, item.call, self._mailbox)
-        if self._waits_for_deadline and item.timeout_ms is not None:
-            self._wait_ms = max(self._wait_ms, item.timeout_ms + _REFUSAL_GRACE_MS)
-
-    async def send_atomic_items(self, items: list[_Item]) -> None:
-        submit_count = sum(isinstance(item.call, Submit) for item in items)
-        for index, item in enumerate(items):
-            if isinstance(item.call, Submit):
-                self.send_item(item._replace(call=replace(item.call, atomic_count=submit_count)))
-            else:
-                self.send_item(item)
-            if (index + 1) % _SLICE_SIZE == 0:
-                await asyncio.sleep(0)
+    def send_items(self, items: list[_Item], options: SubmitOptions | None) -> None:
+        """Submit `items`, which have one timeout, or without `options` only read them."""
+        reads = []
+        for item in items:
+            self.items[item.read.call_id] = item
+            reads.append(item.read)
+        if options:
+            self._backend.send_submit(Submit(reads, options), self._mailbox)
+        else:
+            for read in reads:
+                self._backend.send_call(read, self._mailbox)
+        if self._waits_for_deadline and items[0].timeout_ms:
+            self._wait_ms = max(self._wait_ms, items[0].timeout_ms + _REFUSAL_GRACE_MS)
 
     async def receive_results(self) -> ItemResults:
         """Return the next slice of results, which may be empty."""
@@ -97,7 +84,7 @@ class _Exchange:
             error = UnavailableError(TIMEOUT_DETAIL)
             results = [Failure.from_error(call_id, error) for call_id in self.items]
             for item in self.items.values():
-                self._backend.cancel_read(item.get_read())
+                self._backend.cancel_read(item.read)
         finished: ItemResults = []
         for result in results:
             assert isinstance(result, Answer | Failure)
@@ -116,22 +103,22 @@ class _Exchange:
 
     def _compare_retry(self, item: _Item) -> None:
         text, is_waiting = (item.model_input or ModelInput("")).encode(), self._wait_ms > 0
-        read = replace(item.get_read(), text=text, is_waiting=is_waiting, is_repeated=True)
-        self.items[read.call_id] = item._replace(call=read, unbound_error=None)
-        self._backend.send_call(read.call_id, read, self._mailbox)
+        read = replace(item.read, text=text, is_waiting=is_waiting, is_repeated=True)
+        self.items[read.call_id] = item._replace(read=read, unbound_error=None)
+        self._backend.send_call(read, self._mailbox)
 
     def _start_phase(self, wait_ms: int) -> None:
         self._start_time_s = asyncio.get_running_loop().time()
         self._wait_ms, self._next_waits_ms = wait_ms, []
-        for call_id, item in self.items.items():
-            read = replace(item.get_read(), is_waiting=wait_ms > 0, is_repeated=True)
-            self._backend.send_call(call_id, read, self._mailbox)
+        for item in self.items.values():
+            read = replace(item.read, is_waiting=wait_ms > 0, is_repeated=True)
+            self._backend.send_call(read, self._mailbox)
 
     def _finish_item(
         self, item: _Item, result: Answer | Failure
     ) -> tuple[int, Reply | VenireError]:
         if isinstance(result, Answer):
-            tenant_id = item.get_read().tenant_id
+            tenant_id = item.read.tenant_id
             return item.item_index, build_reply(
                 result,
                 tenant_id=tenant_id,
@@ -184,8 +171,8 @@ class RequestClient:
     ) -> AsyncGenerator[ItemResults, None]:
         """Yield the result of each submission, in order of completion.
 
-        With `is_atomic`, a 429 for one submission means that the call has bound none. See `Submit`
-        for `is_reusable`.
+        With `is_atomic`, a 429 for one submission means that the call has bound none. See
+        `SubmitOptions` for `is_reusable`.
         """
         is_atomic = is_reusable or (is_atomic and len(submissions) > 1)
         return self._exchange_calls(
@@ -205,20 +192,34 @@ class RequestClient:
         """A string in `inputs` is a request ID to read."""
         exchange = _Exchange(self._backend, wait_ms)
         rejections: ItemResults = []
-        group_id = self._backend.create_call_id() if len(inputs) > 1 else None
-        options = _SubmitOptions(is_bulk, read_clock_ms(), group_id, is_reusable)
-        atomic_items: list[_Item] = []
-        add_item = atomic_items.append if is_atomic else exchange.send_item
+        arrival_time_ms = read_clock_ms()
+        default_timeout_ms = DEFAULT_BULK_DEADLINE_MS if is_bulk else DEFAULT_DEADLINE_MS
+        groups: dict[tuple[bytes, int], list[_Item]] = {}  # By model ID and timeout.
         try:
             for index, value in enumerate(inputs):
                 try:
-                    add_item(self._create_item(tenant, index, value, wait_ms != 0, options))
+                    if isinstance(value, str):
+                        item = self._create_read(tenant, index, value, wait_ms != 0, is_reusable)
+                    else:
+                        timeout_ms = value.deadline_ms or default_timeout_ms
+                        item = self._create_item(tenant, index, value, wait_ms != 0, timeout_ms)
+                    groups.setdefault((item.model_id, item.timeout_ms), []).append(item)
                 except VenireError as error:
                     rejections.append((index, error.with_traceback(None)))
                 if (index + 1) % _SLICE_SIZE == 0:
                     await asyncio.sleep(0)
-            if is_atomic:
-                await exchange.send_atomic_items(atomic_items)
+            for (model_id, timeout_ms), items in groups.items():
+                options = SubmitOptions(
+                    tenant.tenant_id,
+                    model_id,
+                    timeout_ms,
+                    arrival_time_ms,
+                    tenant.erased_before_ms,
+                    is_bulk,
+                    is_atomic,
+                    is_reusable,
+                )
+                exchange.send_items(items, options if model_id else None)
             for chunk in split_chunks(rejections, _SLICE_SIZE):
                 yield list(chunk)
                 await asyncio.sleep(0)
@@ -227,27 +228,23 @@ class RequestClient:
                     yield results
         finally:
             for item in exchange.items.values():
-                self._backend.cancel_read(item.get_read())
+                self._backend.cancel_read(item.read)
+
+    def _create_read(
+        self, tenant: Tenant, index: int, request_id: str, is_waiting: bool, is_repeated: bool
+    ) -> _Item:
+        call_id, tenant_id = self._backend.create_call_id(), tenant.tenant_id
+        key = compute_request_key(tenant_id, request_id)
+        read = Read(call_id, tenant_id, key, is_waiting, is_repeated=is_repeated)
+        return _Item(index, request_id, read)
 
     def _create_item(
-        self,
-        tenant: Tenant,
-        index: int,
-        value: Submission | str,
-        is_waiting: bool,
-        options: _SubmitOptions,
+        self, tenant: Tenant, index: int, value: Submission, is_waiting: bool, timeout_ms: int
     ) -> _Item:
         tenant_id, call_id = tenant.tenant_id, self._backend.create_call_id()
-        if isinstance(value, str):
-            key = compute_request_key(tenant_id, value)
-            read = Read(call_id, tenant_id, key, is_waiting, is_repeated=options.is_reusable)
-            return _Item(index, value, None, read)
         value.check_limits()
         model_input = value.get_input()
         models, key = self._backend.models, compute_request_key(tenant_id, value.request_id)
-        timeout_ms = value.deadline_ms or (
-            DEFAULT_BULK_DEADLINE_MS if options.is_bulk else DEFAULT_DEADLINE_MS
-        )
         try:
             model_id = models.find_model_id(value.model, tenant)
         except UnknownModelError as error:
@@ -261,25 +258,15 @@ class RequestClient:
                 else:
                     read = replace(read, model_name=value.model)
             rejection = error.with_traceback(None)
-            return _Item(index, value.request_id, model_input, read, timeout_ms, rejection)
+            return _Item(index, value.request_id, read, model_input, timeout_ms, b"", rejection)
         named_model_id = model_id if models.is_explicit(value.model) else None
         if input_error := models.manifests[model_id].find_input_error(model_input):
             # The ID may have been bound while another model was the default.
             read = Read(call_id, tenant_id, key, False, model_id=named_model_id)
             invalid = InvalidRequestError(input_error)
-            return _Item(index, value.request_id, model_input, read, timeout_ms, invalid)
+            return _Item(index, value.request_id, read, model_input, timeout_ms, b"", invalid)
         read = Read(call_id, tenant_id, key, is_waiting, model_input.encode(), named_model_id)
-        submit = Submit(
-            read,
-            model_id,
-            timeout_ms,
-            options.is_bulk,
-            options.arrival_time_ms,
-            options.group_id,
-            erased_before_ms=tenant.erased_before_ms,
-            is_reusable=options.is_reusable,
-        )
-        return _Item(index, value.request_id, model_input, submit, timeout_ms)
+        return _Item(index, value.request_id, read, model_input, timeout_ms, model_id)
 
 
 async def _take_reply(results: AsyncGenerator[ItemResults, None]) -> Reply:

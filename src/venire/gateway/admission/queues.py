@@ -1,0 +1,79 @@
+"""Serves reads and bulk submissions in rotation by tenant, within a share of the loop."""
+
+import asyncio
+import time
+from collections import OrderedDict, deque
+from collections.abc import Callable, Sized
+from typing import TypeAlias
+
+from venire.cpu_budget import CpuBudget
+from venire.feed.calls import Caller, Cancel, Read
+from venire.feed.interface import CallKey
+from venire.gateway.admission.groups import Group
+
+_ReadQueue: TypeAlias = OrderedDict[CallKey, Read]
+
+
+class CallQueues:
+    def __init__(
+        self,
+        serve_read: Callable[[Caller, Read], None],
+        serve_group: Callable[[Group], None],
+        running_requests: Sized,
+    ) -> None:
+        """`serve_group` gives a group one turn, which takes some of its `next_call_ids`."""
+        self._serve_read = serve_read
+        self._serve_group = serve_group
+        self._running_requests = running_requests
+        # By tenant ID, in the order of their next turns.
+        self._reads: OrderedDict[bytes, _ReadQueue] = OrderedDict()
+        self._groups: OrderedDict[bytes, deque[Group]] = OrderedDict()
+        self._event = asyncio.Event()
+
+    def add_read(self, caller: Caller, read: Read) -> None:
+        """It replaces a queued read with the same call ID."""
+        if (queue := self._reads.get(read.tenant_id)) is None:
+            queue = self._reads[read.tenant_id] = OrderedDict()
+            self._event.set()
+        queue[caller, read.call_id] = read
+
+    def remove_read(self, caller: Caller, cancel: Cancel) -> None:
+        if queue := self._reads.get(cancel.tenant_id):
+            queue.pop((caller, cancel.call_id), None)
+
+    def add_group(self, group: Group) -> None:
+        self._groups.setdefault(group.options.tenant_id, deque()).append(group)
+        self._event.set()
+
+    async def run(self) -> None:
+        budget = CpuBudget()
+        while True:
+            await self._event.wait()
+            # Faster admission would only lengthen the executor's queue, or reject a flood sooner.
+            is_busy, is_elastic = bool(self._running_requests), not self._groups
+            async with budget.acquire_slice(is_busy=is_busy, is_elastic=is_elastic) as end_time_s:
+                while (self._reads or self._groups) and time.monotonic() < end_time_s:
+                    self._serve_next_read()
+                    self._serve_next_group()
+            if not (self._reads or self._groups):
+                self._event.clear()
+
+    def _serve_next_read(self) -> None:
+        if not self._reads:
+            return
+        tenant_id, queue = self._reads.popitem(last=False)
+        if queue:
+            (caller, _), read = queue.popitem(last=False)
+            if queue:
+                self._reads[tenant_id] = queue
+            self._serve_read(caller, read)
+
+    def _serve_next_group(self) -> None:
+        if not self._groups:
+            return
+        tenant_id, queue = self._groups.popitem(last=False)
+        self._serve_group(queue[0])
+        if not queue[0].next_call_ids:
+            queue.popleft()
+        if queue:
+            self._groups[tenant_id] = queue

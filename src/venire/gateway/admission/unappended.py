@@ -1,0 +1,254 @@
+"""Holds each admitted request until its `Accept` is in the log, and decides to bind or shed it.
+
+While its client waits for the outcome, a request stays unbound until its batch settles, so that
+overload costs a 429 instead of the ID. Every other request is bound on arrival. So is a bulk item,
+unless it waits behind a backlog that may outlast its deadline: then a disconnect binds it.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import chain
+from typing import Final
+
+from venire.clock import read_clock_ms
+from venire.feed import errors
+from venire.feed.calls import Caller, Cancel, Failure, Read
+from venire.feed.interface import CallKey, RoundUpdate, Store
+from venire.gateway.admission.binder import RequestBinder
+from venire.gateway.admission.groups import Group
+from venire.gateway.admission.own_answers import OwnAnswers
+from venire.gateway.driver import Driver
+from venire.gateway.executor.fair_queue import get_flow_key
+from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
+from venire.gateway.executor.window import TARGET_DELAY_MS
+from venire.gateway.monitoring.health import Health
+from venire.tenancy.tenants import Tenant
+
+# Shedding this many requests blocks the loop for about 10 ms.
+_MAX_SHED_COUNT: Final = 2048
+# A gateway admits nothing after a failed append, so only those then in flight can follow it.
+_MAX_UNCONFIRMED_APPEND_COUNT: Final = 1024
+
+
+@dataclass(slots=True)
+class _Unappended:
+    group: Group
+    first_read: Read  # That of the submission which admitted it.
+    reads: dict[CallKey, Read]  # Those that wait for the append.
+
+
+class UnappendedRequests:
+    def __init__(
+        self,
+        *,
+        store: Store,
+        reads: OwnAnswers,
+        binder: RequestBinder,
+        driver: Driver,
+        health: Health,
+    ) -> None:
+        self._store = store
+        self._reads = reads
+        self._binder = binder
+        self._driver = driver
+        self._scheduler = driver.executor.scheduler
+        self._health = health
+        self._loop = asyncio.get_running_loop()
+        self._requests: dict[bytes, _Unappended] = {}  # By key.
+        # By some of those keys: what `bind_bulk_item` calls once the append has ended.
+        self._append_callbacks: dict[bytes, list[Callable[[], None]]] = {}
+        # The keys of the latest appends that failed, and may still reach the log.
+        self._unconfirmed_keys: deque[Sequence[bytes]] = deque(maxlen=_MAX_UNCONFIRMED_APPEND_COUNT)
+        self._tenants: Sequence[Tenant] = ()
+        self.cutoffs_ms: dict[bytes, int] = {}  # The `erased_before_ms` of each of them, by ID.
+
+    def is_known(self, key: bytes) -> bool:
+        return key in self._requests or key in self._driver.requests or self._reads.is_bound(key)
+
+    def is_unbound(self, key: bytes) -> bool:
+        return key in self._binder.unbound
+
+    def iterate_keys(self) -> Iterator[bytes]:
+        """Yield the key of each request whose `Accept` this gateway may still add to the log."""
+        return chain(self._requests, *self._unconfirmed_keys)
+
+    def add_request(self, group: Group, read: Read, request: Request) -> None:
+        options, key = group.options, request.key
+        if group.expiry_timer is None:
+            expiry_ms = options.arrival_time_ms + UNBOUND_TIME_SHARE * options.timeout_ms
+            delay_s = max(expiry_ms - read_clock_ms(), 0) / 1000
+            group.expiry_timer = self._loop.call_later(delay_s, self._expire_group, group)
+        group.unappended_keys[key] = None
+        group.admitted_count += 1
+        self._requests[key] = _Unappended(group, read, {})
+        self._binder.unbound[key] = request
+        if group.outlives_call and read.is_waiting:
+            request.is_behind_backlog = self._scheduler.has_long_backlog(
+                get_flow_key(request), options.timeout_ms
+            )
+        self._driver.add_request(request)
+        if group.outlives_call and not request.is_behind_backlog:
+            self._binder.bind_requests([key])
+        self.start_read(group.caller, read)
+
+    def bind_requests(self, request_keys: Iterable[bytes]) -> None:
+        self._binder.bind_requests(request_keys)
+
+    def bind_waiting_request(self, request_key: bytes) -> None:
+        """Bind the request if the disconnect of its caller would drop it."""
+        if (item := self._requests.get(request_key)) and not item.group.outlives_call:
+            self._binder.bind_requests([request_key])
+
+    def bind_bulk_item(self, request_key: bytes, callback: Callable[[], None]) -> None:
+        """Call `callback` once no admitted bulk item with `request_key` awaits its append."""
+        if (item := self._requests.get(request_key)) and item.group.outlives_call:
+            self._append_callbacks.setdefault(request_key, []).append(callback)
+            self._binder.bind_requests([request_key])
+        else:
+            callback()
+
+    def start_read(self, caller: Caller, read: Read) -> None:
+        item = self._requests.get(read.request_key)
+        if item is None:
+            is_appended = read.request_key in self._driver.requests
+            self._reads.start_read(caller, read, is_appended=is_appended)
+        elif read.request_key in self._binder.unbound and (
+            read.text is None or (read.is_repeated and read.is_waiting)
+        ):
+            # It is a GET, or its request was admitted elsewhere. It must not bind this one, keep it
+            # from being dropped, or get its 429.
+            self._reads.start_read(caller, read, is_appended=False)
+        else:
+            item.reads[caller, read.call_id] = read
+            if not read.is_waiting:
+                self._binder.bind_requests([read.request_key])
+
+    def cancel_read(self, caller: Caller, cancel: Cancel) -> None:
+        key = cancel.request_key
+        if item := self._requests.get(key):
+            if item.reads.pop((caller, cancel.call_id), None) and item.group.outlives_call:
+                self._binder.bind_requests([key])
+            elif not item.reads and key in self._binder.unbound:
+                # Nothing was acknowledged, and nobody waits.
+                self._pop_request(key)
+                self._driver.remove_requests([key])
+        self._reads.cancel_read(caller, cancel)
+
+    def handle_round(self, update: RoundUpdate) -> None:
+        # A round can overtake the log's confirmation of an append.
+        self._release_reads(update.completed.bound_keys)
+
+    def release_waiting_requests(self) -> None:
+        """Shed the excess of each backlog, and let other gateways take over what stalls here."""
+        if not self._driver.requests:
+            return
+        # This also ends overloads, so it is needed even if every request is bound.
+        excess = self._scheduler.list_excess_requests(
+            log_time_ms=self._store.estimate_log_time_ms(), now_ms=read_clock_ms()
+        )
+        excess_keys = [request.key for request in excess if request.key in self._binder.unbound]
+        for key in excess_keys[:_MAX_SHED_COUNT]:
+            self._expire_request(key)
+        served_model_ids = self._health.served_model_ids
+        if len(served_model_ids) < len(self._health.serving_errors):
+            self._binder.bind_requests(
+                [
+                    key
+                    for key, request in self._binder.unbound.items()
+                    if request.model_id not in served_model_ids and not self._is_overloaded(request)
+                ]
+            )
+
+    def bind_erased_requests(self, tenants: Sequence[Tenant], *, lease_end_ms: float) -> None:
+        """Bind the waiting requests of each tenant whose erasure has begun, which covers them.
+
+        No erasure completes before `lease_end_ms` unless `tenants` has its cutoff.
+        """
+        self._binder.extend_lease(lease_end_ms)
+        if tenants is self._tenants:
+            return
+        cutoffs_ms, self._tenants = self.cutoffs_ms, tenants
+        self.cutoffs_ms = {item.tenant_id: item.erased_before_ms for item in tenants}
+        tenant_ids = {
+            item.tenant_id
+            for item in tenants
+            if item.erased_before_ms > cutoffs_ms.get(item.tenant_id, 0)
+        }
+        if tenant_ids:
+            self._binder.bind_erased_requests(
+                [key for key, item in self._binder.unbound.items() if item.tenant_id in tenant_ids]
+            )
+
+    def has_erased_appends(self) -> bool:
+        return self._binder.has_erased_appends()
+
+    async def run(self) -> None:
+        while True:
+            keys, is_durable = await self._binder.wait_for_append()
+            if not is_durable:
+                self._unconfirmed_keys.append(keys)
+                # If the entry appears in the log after all, `Takeover` schedules it again.
+                self._driver.remove_requests([key for key in keys if not self._reads.is_bound(key)])
+            self._release_reads(keys)
+
+    def _is_overloaded(self, request: Request) -> bool:
+        """Return whether load, rather than a failure or a short deadline, delays `request`."""
+        has_waited = read_clock_ms() - request.arrival_time_ms > TARGET_DELAY_MS
+        is_backlog = request.is_demoted or (request.is_bulk and has_waited)
+        is_queued = is_backlog or self._scheduler.is_congested()
+        return is_queued and self._health.serving_errors.get(request.model_id, "") is None
+
+    def _expire_group(self, group: Group) -> None:
+        for key in list(group.unappended_keys):
+            self._expire_request(key)
+        # The group's later texts need a timer of their own.
+        group.expiry_timer = None
+
+    def _expire_request(self, request_key: bytes) -> None:
+        """Drop the request with the rest of its atomic group, or bind them for their refusal."""
+        unbound = self._binder.unbound
+        if (request := unbound.get(request_key)) is None:
+            return
+        group, keys, is_whole = self._requests[request_key].group, [request_key], True
+        if group.options.is_atomic:
+            keys = [key for key in group.unappended_keys if key in unbound]
+            is_whole = len(keys) == group.admitted_count
+        detail = "the gateway could not finish the request in time"
+        error: errors.RequestError
+        if self._is_overloaded(request) and is_whole:
+            error = errors.OverloadedError(detail)
+        elif group.options.is_reusable:
+            error = errors.UnavailableError(f"{detail}; a retry reuses the finished texts")
+        else:
+            self._binder.bind_requests(keys)
+            return
+        self._driver.remove_requests(keys)
+        for key in keys:
+            for caller, call_id in self._pop_request(key).reads:
+                caller.send_result(Failure.from_error(call_id, error))
+
+    def _pop_request(self, key: bytes) -> _Unappended:
+        """Forget a request that is appended or dropped."""
+        self._binder.unbound.pop(key, None)
+        item = self._requests.pop(key)
+        group = item.group
+        del group.unappended_keys[key]
+        if not group.unappended_keys and group.expiry_timer:
+            group.expiry_timer.cancel()
+            group.expiry_timer = None
+        for callback in self._append_callbacks.pop(key, ()):
+            callback()
+        return item
+
+    def _release_reads(self, request_keys: Iterable[bytes]) -> None:
+        for key in filter(self._requests.__contains__, request_keys):
+            item, request = self._pop_request(key), self._driver.requests.get(key)
+            for (caller, _), read in item.reads.items():
+                if request and read is item.first_read:
+                    self._reads.start_first_read(
+                        caller, read, request, is_bound_on_arrival=item.group.outlives_call
+                    )
+                else:
+                    self.start_read(caller, read)
