@@ -208,7 +208,7 @@ def commit_on_small_roster(network):
 
 def rebind_pending_keys(self, entry, bind=RequestRegistry.bind_requests, **options):
     self.pending.accepts_by_key.clear()
-    bind(self, entry, **options)
+    return bind(self, entry, **options)
 
 
 def refuse_early(self, time_ms, refuse=RequestRegistry.refuse_expired_requests):

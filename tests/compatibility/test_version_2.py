@@ -25,8 +25,11 @@ from venire.protocol.entries import (
     ChangePolicy,
     Entry,
     LoggedEntry,
+    Settle,
     Version2Entry,
     Version3ChangePolicy,
+    Version3Settle,
+    Version4Entry,
     decode_record,
 )
 from venire.protocol.policy import Genesis
@@ -48,14 +51,16 @@ def directory(tmp_path, monkeypatch):
 
 def test_released_entry_types_are_unchanged(directory):
     expected = json.loads((directory / "entry-schema.json").read_text())
-    # Before version 4, a policy is malformed unless these types decode it.
-    earlier_types = [
-        Version3ChangePolicy if item is ChangePolicy else item for item in get_args(Version2Entry)
-    ]
+    # Before version 4, a policy or a settlement is malformed unless these types decode it.
+    replacements = {ChangePolicy: Version3ChangePolicy, Settle: Version3Settle}
+    earlier_types = [replacements.get(item, item) for item in get_args(Version2Entry)]
     schema = json.dumps(describe_type(reduce(or_, earlier_types)))
     assert json.loads(schema.replace("Version3", "")) == expected
     current = describe_type(Version2Entry)
-    assert current | {"ModelProfile": expected["ModelProfile"]} == expected
+    assert (
+        current | {name: expected[name] for name in ("ModelProfile", "Policy", "Evidence")}
+        == expected
+    )
 
 
 def check_released_logs(path):
@@ -76,7 +81,7 @@ def check_released_logs(path):
 
 
 def test_records_get_the_verdicts_and_headers_of_the_release(directory):
-    later_types = set(get_args(Entry)) - set(get_args(Version2Entry))
+    later_types = set(get_args(Entry)) - set(get_args(Version2Entry)) - set(get_args(Version4Entry))
     assert check_released_logs(directory / "logs.msgpack") >= later_types
 
 

@@ -24,6 +24,7 @@ UNSIGNED_TYPES = (
     entries.PutRecord,
     entries.Erase,
     entries.Reseal,
+    entries.Void,
 )
 
 
@@ -31,17 +32,25 @@ def clear_ignored_fields(entry, ledger):
     """The ledger has its own record of an invite with an index."""
     if isinstance(entry, entries.Join) and entry.invite.invite_key in ledger.membership.invites:
         return replace(entry, invite=entries.Invite(entry.invite.invite_key, 0, b""))
+    if isinstance(entry, entries.EvictProven):
+        return replace(entry, settle_position=0)
     return entry
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_mutated_record_is_applied_without_error_and_fails_its_signature(seed):
+@pytest.mark.parametrize(
+    ("options", "unseen_types"),
+    [
+        ({"upgrade_cycle": 0, "rules_version": 1}, get_args(entries.Version4Entry)),
+        ({"rules_version": 4}, (entries.Accept, entries.Settle, entries.Evict)),
+    ],
+    ids=["rules_1_to_3", "rules_4"],
+)
+def test_mutated_record_is_applied_without_error_and_fails_its_signature(
+    seed, options, unseen_types
+):
     """Each mutant is validated in the state in which its original is valid."""
-    log, random, seen_types = (
-        generate_log(seed, cycle_count=2, upgrade_cycle=0, rules_version=1),
-        Random(seed),
-        set(),
-    )
+    log, random, seen_types = generate_log(seed, cycle_count=2, **options), Random(seed), set()
     ledger = Ledger(log.keys.genesis, MemoryStore())
     for position, record in enumerate(list(log.records), start=1):
         original, payload = decode_record(record)
@@ -58,16 +67,17 @@ def test_mutated_record_is_applied_without_error_and_fails_its_signature(seed):
         ledger.apply_entry(
             LoggedEntry(position, original, is_valid_entry(ledger, original)), payload
         )
-    assert seen_types == set(get_args(entries.Entry)) - {entries.Reseal}
+    assert seen_types | {entries.Reseal, *unseen_types} == set(get_args(entries.Entry))
     log.advance_epoch()
     assert Ledger(log.keys.genesis, log.store).header == log.ledger.header
     assert len(list(log.ledger.tables.entries.scan())) == log.ledger.header.log_position
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_record_head_agrees_with_the_decoded_entry(seed):
+@pytest.mark.parametrize("rules_version", [3, 4])
+def test_record_head_agrees_with_the_decoded_entry(seed, rules_version):
     random, decoded_count = Random(seed), 0
-    for record in generate_log(seed, cycle_count=2, rules_version=3).records:
+    for record in generate_log(seed, cycle_count=2, rules_version=rules_version).records:
         if isinstance(decode_record(record)[0], Malformed):
             continue
         for data in (record, *(mutate_record(record, random) for _ in range(20))):
@@ -76,6 +86,7 @@ def test_record_head_agrees_with_the_decoded_entry(seed):
                 decoded_count += 1
                 assert head.entry_type is type(entry)
                 assert head.gateway == getattr(entry, "gateway", None)
+                assert head.draw_position == getattr(entry, "draw_position", None)
     assert decoded_count > 100
 
 

@@ -34,7 +34,7 @@ STEP_PATTERNS = {
     "input": "not the certified input|has no meaningful output",
     "output": "not the certified output|logits, expected|returns no span",
     "label": "the certified output implies",
-    "outcome": "does not reach outcomes_root",
+    "outcome": "does not reach outcomes_root|has not certified leaf_index",
 }
 
 

@@ -3,12 +3,22 @@
 from itertools import islice
 
 from tests.support.network import TENANT_ID
+from venire.ledger.schema import Outcome
 from venire.protocol import bls
+from venire.protocol.certificate import Inclusion
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.eligibility import EligibleSet
-from venire.protocol.entries import Accept, Evict, Settle, hash_payload
-from venire.protocol.evidence import Draw, Evidence, Execution, build_execution, compute_commitment
+from venire.protocol.entries import Accept, Bind, Certify, Evict, EvictProven, Settle, hash_payload
+from venire.protocol.evidence import (
+    Draw,
+    Evidence,
+    Execution,
+    build_execution,
+    compute_commitment,
+    sum_signatures,
+)
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
+from venire.protocol.payloads import ItemizedPayload, hash_items
 from venire.protocol.requests import build_input_tree, compute_input_commitment, compute_request_key
 
 PAYLOAD = b"ciphertext"
@@ -42,31 +52,49 @@ class ManualBatch:
             *(random.randbytes(32) for _ in range(SEGMENT_COUNT)),
         )
         self._worker_key = log.ledger.membership.epoch.roster[0]
+        self._is_version_4 = log.ledger.header.rules_version >= 4
         self._opening = {
             "nonce": random.randbytes(32),
             "model_id": self.model_id,
             "roots": self.roots,
             "excluded": log.ledger.membership.epoch.encode_excluded(excluded_keys),
-            "worker_signatures": tuple(
+            "worker_signatures": self._collect_signatures(
                 self._sign_execution(self._worker_key, self.build_execution(index), None)
                 for index in range(SEGMENT_COUNT)
             ),
         }
         self.commitment = compute_commitment(**self._opening)
         self.draw_round = None
+        self._admitted_position = log.ledger.header.log_position
+        self.payload = PAYLOAD
+        if self._is_version_4:
+            self.payload = ItemizedPayload(b"", [PAYLOAD] * len(request_ids)).encode()
+        self._hashes = {
+            "payload_hash": hash_payload(self.payload),
+            "items_hash": hash_items(self.payload),
+        }
 
     def get_states(self):
         return [self._log.ledger.requests.get_state(key) for key in self.request_keys]
 
-    def accept(self, *, deadline_ms=DEFAULT_DEADLINE_MS, gateway="gateway-0"):
-        entry = Accept(
-            gateway=gateway,
-            model_id=self.model_id,
-            deadlines_ms=(self._log.ledger.time_ms + deadline_ms,) * len(self.request_keys),
-            payload_hash=hash_payload(PAYLOAD),
+    def accept(self, **options):
+        return self._log.append_entry(self.build_accept(**options), self.payload)
+
+    def build_accept(self, *, deadline_ms=DEFAULT_DEADLINE_MS, gateway="gateway-0"):
+        count = len(self.request_keys)
+        fields = {
+            "gateway": gateway,
+            "model_id": self.model_id,
+            "deadlines_ms": (self._log.ledger.time_ms + deadline_ms,) * count,
+            **self._hashes,
             **self.inputs,
+        }
+        if not self._is_version_4:
+            return Accept(**fields)
+        positions = (self._admitted_position,) * count
+        return Bind(
+            **fields, admitted_positions=positions, tenant_tags=bytes(8 * count), billing=b""
         )
-        return self._log.append_entry(entry, PAYLOAD)
 
     def commit(self):
         draw_round = self._log.ledger.header.round + 1
@@ -75,7 +103,7 @@ class ManualBatch:
         return is_valid
 
     def settle(self, **options):
-        return self._log.append_entry(self.build_settle(**options), PAYLOAD)
+        return self._log.append_entry(self.build_settle(**options), self.payload)
 
     def build_settle(self, *, ranks=None, randomness=None, span=None):
         """The members at `ranks` of every committee sign. The default is the shortest quorum."""
@@ -94,15 +122,18 @@ class ManualBatch:
         evidence = Evidence(
             workers=(epoch.indices[self._worker_key],) * SEGMENT_COUNT,
             bitmaps=(encode_bitmap(ranks),) * len(aggregates),
-            aggregates=tuple(aggregates),
+            aggregates=self._collect_signatures(aggregates),
             **self._opening,
         )
-        return Settle(
-            evidence=evidence,
-            randomness=draw.randomness,
-            payload_hash=hash_payload(PAYLOAD),
+        fields = {
+            "evidence": evidence,
+            "randomness": draw.randomness,
+            **self._hashes,
             **self.inputs,
-        )
+        }
+        if self._is_version_4:
+            return Certify(**fields, draw_position=header.log_position)
+        return Settle(**fields)
 
     def build_execution(self, segment_index, **fields):
         defaults = {
@@ -113,13 +144,29 @@ class ManualBatch:
         return Execution(segment_index=segment_index, **defaults | fields)
 
     def build_eviction(self, public_key, execution, *, settle_position, draw=None):
-        return Evict(
-            public_key=public_key,
-            settle_position=settle_position,
-            execution=execution,
-            draw=draw,
-            signature=self._sign_execution(public_key, execution, draw),
+        fields = {
+            "public_key": public_key,
+            "settle_position": settle_position,
+            "execution": execution,
+            "draw": draw,
+            "signature": self._sign_execution(public_key, execution, draw),
+        }
+        ledger = self._log.ledger
+        states = [state for state in self.get_states() if isinstance(state, Outcome)]
+        state = next((item for item in states if item.settle_position == settle_position), None)
+        if not (self._is_version_4 and state):
+            return Evict(**fields)
+        path = ledger.get_outcome_tree(state.round).get_path(state.outcome_index)
+        signature = ledger.tables.signatures[state.round]
+        return EvictProven(
+            **fields,
+            evidence=ledger.tables.entries[settle_position].entry.evidence,
+            certified=ledger.outcomes.read_certified_bitmap(state.round, settle_position),
+            outcome=Inclusion(ledger.get_header(state.round), signature, state.outcome_index, path),
         )
+
+    def _collect_signatures(self, signatures):
+        return (sum_signatures(list(signatures)),) if self._is_version_4 else tuple(signatures)
 
     def _sign_execution(self, public_key, execution, draw):
         message = execution.compute_message(self._keys.network_id, draw)

@@ -7,10 +7,10 @@ from venire.protocol.authorization import sign_tenants
 from venire.protocol.policy import ModelSettings
 
 
-def generate_log(seed, *, cycle_count, upgrade_cycle=None, **policy_fields):
+def generate_log(seed, *, cycle_count, upgrade_cycle=None, upgraded_version=3, **policy_fields):
     """Return a `SignedLog` after `cycle_count` random permutations of all operations.
 
-    The policy changes to the latest rules within the permutation `upgrade_cycle`.
+    The policy changes to the rules `upgraded_version` within the permutation `upgrade_cycle`.
     """
     log = create_log(6, seed=seed, planned_size=4, **policy_fields)
     keys, random = log.keys, log.keys.random
@@ -63,10 +63,22 @@ def generate_log(seed, *, cycle_count, upgrade_cycle=None, **policy_fields):
     def change_tenants():
         previous = tenant_changes[-1] if tenant_changes else None
         entry = sign_tenants(
-            PAYLOAD, previous, network_id=keys.network_id, operator_secret=keys.operator_secret
+            PAYLOAD,
+            previous,
+            network_id=keys.network_id,
+            operator_secret=keys.operator_secret,
+            voided_keys=(bytes(32),) * (log.ledger.header.rules_version > 3),
         )
         if log.append_entry(entry):
             tenant_changes.append(entry)
+
+    def void_requests():
+        batch = ManualBatch(log, [str(random.randrange(100, 200)) for _ in range(3)])
+        void = entries.Void(
+            gateway="gateway-2", nonce=bytes(32), request_keys=batch.request_keys[1:]
+        )
+        log.append_entry(void)
+        batch.accept()
 
     def change_span():
         settings = ModelSettings(keys.model_id, None, random.choice((1, 2, 3, 6)))
@@ -88,11 +100,15 @@ def generate_log(seed, *, cycle_count, upgrade_cycle=None, **policy_fields):
             lambda: log.append_record(random.randbytes(8)),
         ]
         if cycle_index == upgrade_cycle:
-            operations.append(lambda: log.change_policy(rules_version=3) and log.advance_epoch())
+            operations.append(
+                lambda: log.change_policy(rules_version=upgraded_version) and log.advance_epoch()
+            )
         if log.ledger.header.rules_version > 1:
             operations += [leave_and_return, issue_invites, append_gateway_entries, change_span]
         if log.ledger.header.rules_version > 2:
             operations.append(change_tenants)
+        if log.ledger.header.rules_version > 3:
+            operations.append(void_requests)
         log.advance_time(random.choice((1, 500, 40_000)))
         for operation in random.sample(operations, len(operations)):
             operation()

@@ -194,7 +194,7 @@ class InMemoryNetwork:
         """Run until every scheduled request has an outcome, at its deadline at the latest."""
         while self.executor.scheduler.requests.keys() & self.ledger.requests.pending.keys():
             self.run_for(_TIMER_INTERVAL_MS)
-        if self.ledger.requests.outcome_leaves:
+        if self.ledger.requests.finished_keys:
             self.log.advance_time(_TICK_INTERVAL_MS)
 
     def run_for(self, duration_ms):

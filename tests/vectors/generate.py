@@ -338,6 +338,11 @@ def list_version_4_cases():
         "truncated embedding": issue("embedding", vector, (40, 1, 23), truncate=True),
         "classified pair": issue("softmax", logits, query="It is insured."),
         "model without windows": issue("softmax", **plain),
+        "partly certified batch": issue(certified_indices=[0, 3]),
+        "last leaf of the largest batch": issue(batch_size=1024, leaf_index=1023),
+        "draw under version 3": issue(
+            "softmax", **plain, epoch_number=issuer.VERSION_3_EPOCH, outcome_epoch_number=number
+        ),
     }
     for name, reply in replies.items():
         yield name, None, build_document(reply, number)
@@ -346,13 +351,47 @@ def list_version_4_cases():
         ("embedding with a query", "input", issue("embedding", vector, query="")),
         ("option of a model without windows", "input", issue("softmax", truncate=True, **plain)),
         ("unknown rules version", "header", issue(draw_fields={"rules_version": 5})),
+        ("leaf that is not certified", "outcome", issue(certified_indices=[2, 4])),
+        (
+            "leaf beyond the bitmap",
+            "outcome",
+            issue(batch_size=9, leaf_index=8, certified_indices=[0]),
+        ),
+        (
+            "sum of other signatures than the votes",
+            "votes",
+            issue(alter_evidence=lambda old: replace(old, aggregates=old.worker_signatures)),
+        ),
+        (
+            "sum that lacks a vote",
+            "votes",
+            issue(alter_evidence=lambda old: replace(old, bitmaps=(*old.bitmaps[:5], b"\xff" * 5))),
+        ),
+        (
+            "other worker than the sum's",
+            "workers",
+            issue(alter_evidence=lambda old: replace(old, workers=(*old.workers[:5], 12))),
+        ),
     ):
         yield "corrupt signers: " + name, step, build_document(reply, number)
     span, entity = (
         convert_to_json(replies[name].output.spans[0]) for name in ("answer", "entities")
     )
-    policy = "epochs.262.policy."
+    policy, proof = "epochs.262.policy.", "reply.certificate."
+    aggregates = replies["answer"].certificate.evidence.aggregates
     for name, step, base_name, path, value in (
+        ("dropped certified", "format", "answer", proof + "certified", None),
+        ("added certified leaf", "outcome", "partly certified batch", proof + "certified", b"\x0b"),
+        ("padded certified", "outcome", "answer", proof + "certified", b"\x1f\0"),
+        (
+            "aggregates beside a sum",
+            "format",
+            "answer",
+            proof + "evidence.aggregates",
+            aggregates * 6,
+        ),
+        ("two sums", "format", "answer", proof + "evidence.worker_signatures", aggregates * 2),
+        ("altered pruned_position", "epoch", "answer", policy + "pruned_position", 1),
         ("altered query", "input", "answer", "reply.query", "How little?"),
         ("dropped query", "input", "classified pair", "reply.query", None),
         ("dropped truncate", "input", "truncated embedding", "reply.truncate", None),

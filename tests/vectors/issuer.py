@@ -18,7 +18,13 @@ from venire.protocol.certificate import (
 from venire.protocol.committee import encode_bitmap, rank_committee
 from venire.protocol.eligibility import EligibleSet
 from venire.protocol.epochs import Epoch
-from venire.protocol.evidence import Draw, Evidence, build_execution, compute_commitment_leaf
+from venire.protocol.evidence import (
+    Draw,
+    Evidence,
+    build_execution,
+    compute_commitment_leaf,
+    sum_signatures,
+)
 from venire.protocol.header import Header
 from venire.protocol.inputs import ModelInput
 from venire.protocol.manifest import ModelManifest, ModelProfile, encode_logits
@@ -208,8 +214,10 @@ def issue_answer(
     select_ranking=rank_committee,
     alter_evidence=lambda evidence: evidence,
     compute_draw_leaf=compute_commitment_leaf,
+    certified_indices=None,
 ):
     epoch = get_epochs()[epoch_number]
+    is_summed = epoch.policy.rules_version >= 4
     keys = [derive_bytes("key", index) for index in range(batch_size)]
     keys[leaf_index] = key = requests.compute_request_key(TENANT_ID, request_id)
     model_input, output_data = (
@@ -238,6 +246,8 @@ def issue_answer(
         sign_execution(evidence, segment_index, None, [epoch.keys_by_index[worker_index]])
         for segment_index, worker_index in enumerate(evidence.workers)
     )
+    if is_summed:
+        worker_signatures = (sum_signatures(worker_signatures),)
     evidence = replace(evidence, worker_signatures=worker_signatures)
     commitment = evidence.compute_commitment()
     draw = sign_inclusion(
@@ -270,6 +280,8 @@ def issue_answer(
                 evidence, segment_index, Draw(commitment, draw.signature), signer_keys, span
             )
         )
+    if is_summed:
+        aggregates = [sum_signatures(aggregates)]
     evidence = alter_evidence(
         replace(evidence, bitmaps=tuple(bitmaps), aggregates=tuple(aggregates))
     )
@@ -279,7 +291,12 @@ def issue_answer(
         evidence_hash=evidence.compute_hash(),
         leaf_index=leaf_index,
     )
-    epoch = get_epochs()[outcome_epoch_number or epoch_number]
+    epoch, certified = get_epochs()[outcome_epoch_number or epoch_number], b""
+    if epoch.policy.rules_version >= 4:
+        certified = encode_bitmap(certified_indices or range(batch_size))
+        leaf = requests.compute_settled_leaf(
+            evidence_hash=evidence.compute_hash(), certified=certified
+        )
     certificate = Certificate(
         version=epoch.policy.rules_version,
         tenant_id=TENANT_ID,
@@ -292,6 +309,7 @@ def issue_answer(
         leaf_index=leaf_index,
         input_path=input_tree.get_path(leaf_index),
         output_path=output_tree.get_path(leaf_index),
+        certified=certified,
     )
     output = (
         build_output(manifest, output_data, text)

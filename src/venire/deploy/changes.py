@@ -409,7 +409,10 @@ class Administrator:
         if not statuses:
             raise DeploymentError(f"no gateway that reports a status has round {last_round}")
         pruned_round = min(last_round, max(status.prunable_round for status in statuses))
-        policy = self.change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
+        pruned_round, position = max(pruned_round, policy.pruned_round), policy.pruned_position
+        if policy.rules_version >= 4 and pruned_round > policy.pruned_round:
+            position = network.fetch_header(pruned_round).log_position
+        policy = self.change_policy(policy, pruned_round=pruned_round, pruned_position=position)
         network.wait_out_leases(network.fetch_latest_header().round)
         if policy.pruned_round < last_round:
             raise DeploymentError(

@@ -107,8 +107,10 @@ class RemoteNetwork:
     def _fetch_rules_version(self, round_number: int) -> int:
         if round_number == 0:
             return self.genesis.policy.rules_version
-        fetch_header = partial(self._fetch_header, round_number=round_number)
-        return self._call_gateways(fetch_header).rules_version
+        return self.fetch_header(round_number).rules_version
+
+    def fetch_header(self, round_number: int) -> Header:
+        return self._call_gateways(partial(self._fetch_header, round_number=round_number))
 
     def fetch_progress(self) -> list[GatewayProgress]:
         return self._collect_results(lambda item: item.fetch_value(_PROGRESS_PATH, GatewayProgress))

@@ -205,6 +205,7 @@ class CertifiedOutput(Struct, frozen=True, array_like=True, gc=False):
     leaf_index: int
     input_path: tuple[bytes, ...]
     output_path: tuple[bytes, ...]
+    certified: bytes = b""  # From rules version 4.
 
 
 class OutcomeProof(Struct, frozen=True, array_like=True, gc=False):

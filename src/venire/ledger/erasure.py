@@ -5,16 +5,23 @@ request is erased, and at once if it is a copy that no request refers to. The dr
 function of the ledger's state, so a catch-up may apply these steps after many rounds.
 """
 
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import cache
 from typing import NamedTuple
 
 from venire.ledger.outcomes import OutcomeIndex
 from venire.ledger.schema import Outcome, Tables
-from venire.protocol.effects import OutcomeRun
+from venire.protocol.effects import Binding, OutcomeRun, collect_certified_masks, decode_effects
 from venire.protocol.encoding import hash_fields
-from venire.protocol.entries import Accept, Erase, LoggedEntry, Reseal, Settle, hash_payload
+from venire.protocol.entries import (
+    Accept,
+    Erase,
+    ErasureTarget,
+    LoggedEntry,
+    Reseal,
+    Settle,
+    hash_payload,
+)
 from venire.protocol.payloads import decode_itemized_payload, decode_mask, encode_mask, hash_items
 
 
@@ -25,6 +32,13 @@ class PayloadChange(NamedTuple):
     position: int
     entry: Accept | Settle | Erase | Reseal
     payload: bytes
+
+
+def build_voided_change(round_number: int, binding: Binding) -> PayloadChange:
+    """A void acts like an `Erase` that directly follows the `Bind`."""
+    target = ErasureTarget(binding.position, encode_mask(binding.voided_mask))
+    entry = Erase(gateway="", nonce=b"", targets=(target,))
+    return PayloadChange(round_number, binding.position, entry, b"")
 
 
 def compute_tenant_cursor_name(tenant_id: bytes) -> bytes:
@@ -62,11 +76,12 @@ class Erasures:
     def compute_used_masks(
         self,
         payload_changes: Sequence[PayloadChange],
-        bound_masks: Mapping[int, int],
+        bindings: Sequence[Binding],
         runs: Sequence[OutcomeRun],
     ) -> dict[int, int]:
         """Return, by position, the items in use of the round that has just been applied."""
-        masks = {change.position: 0 for change in payload_changes} | dict(bound_masks)
+        masks = {change.position: 0 for change in payload_changes}
+        masks |= {binding.position: binding.bound_mask for binding in bindings}
         for position, index, settle_position, leaf_index, request_count in runs:
             if settle_position:
                 # The round's own erasures are applied afterward.
@@ -91,15 +106,14 @@ class Erasures:
             elif position in used_masks:
                 self._drop_items(position, entry, ~used_masks[position])
             else:
-                self.drop_unused_items(position)
+                self.drop_unused_items(position, round_number=round_number)
 
     def drop_pruned_outputs(self, round_number: int, *, pruned_position: int) -> None:
         """The output of a pruned request can be in a round that is not pruned."""
-        leaf_masks: Counter[int] = Counter()
-        for run in self._outcomes.list_round_runs(round_number):
-            if run.settle_position and run.accept_position <= pruned_position:
-                leaf_masks[run.settle_position] |= (1 << run.request_count) - 1 << run.leaf_index
-        self._drop_outputs(leaf_masks)
+        runs = self._outcomes.list_round_runs(round_number)
+        self._drop_outputs(
+            collect_certified_masks(run for run in runs if run.accept_position <= pruned_position)
+        )
 
     def _drop_outputs(self, leaf_masks: dict[int, int]) -> None:
         for position, mask in leaf_masks.items():
@@ -117,10 +131,33 @@ class Erasures:
             mask = self._drop_items(position, accept, decode_mask(target.bitmap))
             self._drop_outputs(self._outcomes.find_leaves(position, mask))
 
-    def drop_unused_items(self, position: int, *, pruned_position: int = 0) -> None:
-        """Examine each request of the entry at `position`, whose round is complete."""
+    def drop_unused_items(
+        self, position: int, *, round_number: int, pruned_position: int = 0
+    ) -> None:
+        """Examine the entry at `position`. `round_number` is its round, or that of its `Reseal`."""
         if (entry := self._read_batch(position)) is None:
             return
+        header = self._tables.rounds[round_number].header
+        if header.rules_version >= 4 and not self._tables.reseals.get(position):
+            used_mask = self._read_used_mask(position, round_number, pruned_position)
+        else:
+            used_mask = self._look_up_used_mask(position, entry, pruned_position)
+        self._drop_items(position, entry, ~used_mask)
+
+    def _read_used_mask(self, position: int, round_number: int, pruned_position: int) -> int:
+        effects, used_mask = decode_effects(self._tables.state_changes[round_number]), 0
+        for binding in effects.bindings:
+            if pruned_position < binding.position == position:
+                return binding.bound_mask
+        for run in effects.outcome_runs:
+            if run.settle_position == position and run.accept_position > pruned_position:
+                erased_mask = self.get_dropped_mask(run.accept_position) >> run.accept_index
+                used_mask |= ((1 << run.request_count) - 1 & ~erased_mask) << run.leaf_index
+        return used_mask
+
+    def _look_up_used_mask(
+        self, position: int, entry: Accept | Settle, pruned_position: int
+    ) -> int:
         used_mask, get_dropped_mask = 0, cache(self.get_dropped_mask)
         for index, state in enumerate(map(self._outcomes.get_state, entry.request_keys)):
             if state is None or state.accept_position <= pruned_position:
@@ -130,7 +167,7 @@ class Erasures:
                 locations.append((state.settle_position or 0, state.leaf_index))
             is_erased = get_dropped_mask(state.accept_position) >> state.accept_index & 1
             used_mask |= ((position, index) in locations and not is_erased) << index
-        self._drop_items(position, entry, ~used_mask)
+        return used_mask
 
     def _reseal_payload(
         self, entry: Reseal, payload: bytes, *, source: int, round_number: int

@@ -6,7 +6,7 @@ from itertools import groupby
 from typing import Final
 
 from venire.errors import VenireError
-from venire.ledger.erasure import Erasures, PayloadChange, get_absent_mask
+from venire.ledger.erasure import Erasures, PayloadChange, build_voided_change, get_absent_mask
 from venire.ledger.history import (
     MAX_ROUND_ENTRY_COUNT,
     StoredRound,
@@ -24,8 +24,11 @@ from venire.ledger.schema import (
     Round,
     SharedRecord,
     Tables,
+    Version4State,
+    VoidRow,
 )
 from venire.ledger.store import KeyValueStore
+from venire.ledger.voids import Voids
 from venire.protocol import entries
 from venire.protocol.effects import (
     compute_effects_hash,
@@ -38,7 +41,7 @@ from venire.protocol.evidence import compute_commitment_leaf
 from venire.protocol.header import Header
 from venire.protocol.limits import SETTLE_WINDOW_MS
 from venire.protocol.merkle import MerkleTree
-from venire.protocol.policy import Genesis, check_rules_version
+from venire.protocol.policy import Genesis, Policy, check_rules_version
 from venire.protocol.quorum import compute_dishonest_count
 from venire.protocol.threshold import compute_threshold
 
@@ -76,8 +79,15 @@ def build_commitment_tree(commitments: tuple[bytes, ...]) -> MerkleTree:
 
 
 class Ledger:
-    def __init__(self, genesis: Genesis, store: KeyValueStore) -> None:
+    def __init__(
+        self, genesis: Genesis, store: KeyValueStore, *, has_outcome_index: bool = True
+    ) -> None:
+        """Without `has_outcome_index`, the requests of version 4 get no row each.
+
+        `requests.get_state` then forgets their outcomes, and `apply_entry` needs `bound_mask`.
+        """
         self.genesis = genesis
+        self._has_outcome_index = has_outcome_index
         self.network_id = genesis.compute_network_id()
         self._store = store
         self._outcome_trees: dict[int, MerkleTree] = {}
@@ -101,7 +111,14 @@ class Ledger:
         self.membership = Membership(self.tables, self.counters, epoch)
         self.outcomes = OutcomeIndex(self.tables)
         self.erasures = Erasures(self.tables, self.outcomes)
-        self.requests = RequestRegistry(self.tables, self.counters, self.outcomes)
+        self.requests = RequestRegistry(
+            self.tables,
+            self.counters,
+            self.outcomes,
+            rules_version=self.header.rules_version,
+            has_outcome_index=self._has_outcome_index,
+        )
+        self.voids = Voids(self.tables)
         self.position = self.header.log_position
         self.time_ms = self.header.time_ms
         self._log_hash = self.header.log_hash
@@ -149,9 +166,12 @@ class Ledger:
             return MerkleTree(row.outcome_leaves)
         return MerkleTree(self.outcomes.compute_leaves(round_number))
 
-    def get_pruned_position(self) -> int:
-        """Return the log position through which the policy has erased every request."""
-        if (number := self.membership.epoch.policy.pruned_round) != self._pruned_header[0]:
+    def get_pruned_position(self, policy: Policy | None = None) -> int:
+        """Return the log position through which `policy`, or the epoch's, erases every request."""
+        policy = policy or self.membership.epoch.policy
+        if policy.rules_version >= 4:
+            return max(policy.pruned_position, self.tables.get_version_4_state().pruned_position)
+        if (number := policy.pruned_round) != self._pruned_header[0]:
             self._pruned_header = (number, self.tables.rounds[number].header.log_position)
         return self._pruned_header[1]
 
@@ -166,9 +186,11 @@ class Ledger:
         self._commitments: list[bytes] = []
         self._payload_changes: list[PayloadChange] = []
         self._is_round_requested = False
-        self.requests.open_round()
+        self.requests.open_round(self.header.rules_version)
 
-    def apply_entry(self, logged: LoggedEntry, payload: bytes) -> CompletedRound | None:
+    def apply_entry(
+        self, logged: LoggedEntry, payload: bytes, *, bound_mask: int | None = None
+    ) -> CompletedRound | None:
         """Apply the next log entry, and return the round that it completes, if any.
 
         `logged.is_valid` must come from `venire.ledger.validation` in the present state, or from
@@ -176,9 +198,12 @@ class Ledger:
         The caller flushes `tables.buffer` after each completed round and at no other time, so
         that a restart resumes from a round boundary. Fewer than SIGNATURE_LAG_ROUND_COUNT
         completed rounds may lack their signature.
+
+        For a valid `Accept`, `bound_mask` marks the keys that the key set has just inserted. With
+        None, the keys are looked up in the outcome rows.
         """
         assert logged.position > self.position, (logged.position, self.position)
-        entry = entries.restrict_entry(logged.entry, self.header.rules_version)
+        entry = entries.restrict_entry(logged.entry, self.header.rules_version, payload)
         if entry is not logged.entry:
             logged = LoggedEntry(logged.position, entry, is_valid=False)
         self.position = logged.position
@@ -189,7 +214,7 @@ class Ledger:
             self._add_payload(self._payload_changes, self.counters.round + 1, logged, payload)
             previous_time_ms = self.time_ms
             self._apply_valid_entry(logged.entry)
-            self._apply_request_rules(logged.entry, previous_time_ms)
+            self._apply_request_rules(logged.entry, previous_time_ms, bound_mask)
         if (
             (self._is_round_requested and self.counters.round_tokens > 0)
             or len(self._entries) >= MAX_ROUND_ENTRY_COUNT
@@ -253,9 +278,15 @@ class Ledger:
         for number, run in round_range.earlier_runs:
             accept = self.outcomes.get_accept(run.accept_position)
             finished_keys += index_run(tables, accept, run, round_number=number)
-        for position in closed_accepts.intersection(self.requests.open_accepts):
-            del tables.open_accepts[position]
-        self.requests.reload_pending(open_positions)
+        for position, numbers in round_range.outcome_rounds.items():
+            if position > tables.get_version_4_state().start_position:
+                self.outcomes.add_rounds(position, numbers)
+        self.requests.install_effects(
+            open_positions,
+            closed_accepts=closed_accepts,
+            bound_bitmaps=round_range.bound_bitmaps,
+            finished_bitmaps=round_range.finished_bitmaps,
+        )
         used_masks = dict.fromkeys(round_range.fully_used_positions, -1)
         self._apply_erasures(round_range.payload_changes, used_masks, self.header.rules_version)
         tables.write_signature(counters.round, round_range.last_signature, with_round=True)
@@ -324,14 +355,26 @@ class Ledger:
         self.header, self.position, self._log_hash = header, header.log_position, header.log_hash
         self._commitments = []
 
-    def _apply_request_rules(self, entry: entries.Entry, previous_time_ms: int) -> None:
+    def _apply_request_rules(
+        self, entry: entries.Entry, previous_time_ms: int, bound_mask: int | None
+    ) -> None:
         if isinstance(entry, entries.Accept):
-            self.requests.bind_requests(entry, position=self.position, time_ms=self.time_ms)
+            binding = self.requests.bind_requests(
+                entry,
+                position=self.position,
+                time_ms=self.time_ms,
+                bound_mask=bound_mask,
+                voided_mask=self.voids.find_voided_mask(entry)
+                if isinstance(entry, entries.Bind)
+                else 0,
+            )
+            if binding.voided_mask:
+                self._payload_changes.append(build_voided_change(self.counters.round + 1, binding))
         elif isinstance(entry, entries.Settle):
             self.requests.certify_requests(entry, position=self.position)
         elif self.time_ms > previous_time_ms:
             self.requests.refuse_expired_requests(self.time_ms)
-            self._is_round_requested |= bool(self.requests.outcome_leaves)
+            self._is_round_requested |= bool(self.requests.finished_keys)
 
     def _apply_valid_entry(self, entry: entries.Entry) -> None:
         """Apply every rule but those for requests."""
@@ -356,6 +399,11 @@ class Ledger:
             case entries.ChangeTenants():
                 record = SharedRecord(self.counters.round + 1, entry.encode(), "")
                 self.tables.records[TENANTS_RECORD_KEY] = record
+                if entry.voided_keys:
+                    self.voids.add_row(self.position, VoidRow(self.time_ms, (), entry.voided_keys))
+                self._is_round_requested = True
+            case entries.Void():
+                self.voids.add_row(self.position, VoidRow(self.time_ms, entry.request_keys, ()))
                 self._is_round_requested = True
             case entries.Join():
                 self.membership.add_member(entry, self.position)
@@ -414,6 +462,12 @@ class Ledger:
         self.time_ms = time_ms
         self.membership.advance_epoch(time_ms)
         self.epochs.add_epoch(self.membership.epoch)
+        self.voids.drop_expired_rows(time_ms)
+        if self.header.rules_version < 4 <= (policy := self.membership.epoch.policy).rules_version:
+            pruned = self.tables.rounds[policy.pruned_round].header
+            self.tables.version_4_state[b""] = Version4State(
+                self.position, time_ms, pruned.log_position
+            )
         if not self.membership.can_draw():
             # The open round will pin a roster that is too small for its commits.
             for commitment in self.tables.open_commits.rows.keys() & self._commitments:
@@ -433,11 +487,11 @@ class Ledger:
 
     def _cut_round(self) -> CompletedRound:
         epoch, requests, tables = self.membership.epoch, self.requests, self.tables
-        commitments, leaves = tuple(self._commitments), tuple(requests.outcome_leaves.values())
-        outcome_tree = MerkleTree(leaves)
+        commitments = tuple(self._commitments)
         self._count_round()
         tables.counters[0] = self.counters
-        requests.write_outcomes(epoch.policy.rules_version)
+        leaves = tuple(requests.finish_round(epoch.policy.rules_version))
+        outcome_tree = MerkleTree(leaves)
         effects = requests.collect_effects()
         lagged_signature = read_lagged_signature(tables, self.counters.round)
         if epoch.policy.rules_version == 1:
@@ -452,7 +506,7 @@ class Ledger:
                 lagged_signature=lagged_signature,
             )
         else:
-            state_changes, leaves = encode_effects(effects), ()
+            state_changes, leaves = encode_effects(effects, epoch.policy.rules_version), ()
             changes_hash = compute_effects_hash(state_changes, lagged_signature)
         self.header = header = Header(
             network_id=self.network_id,
@@ -471,7 +525,7 @@ class Ledger:
             changes_hash=changes_hash,
             rules_version=epoch.policy.rules_version,
         )
-        if requests.outcome_leaves:
+        if requests.finished_keys:
             self._outcome_trees[header.round] = outcome_tree
             if len(self._outcome_trees) > _CACHED_TREE_COUNT:
                 del self._outcome_trees[next(iter(self._outcome_trees))]
@@ -481,11 +535,11 @@ class Ledger:
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
         self.tables.state_changes[header.round] = state_changes
         used_masks = self.erasures.compute_used_masks(
-            self._payload_changes, requests.bound_masks, effects.outcome_runs
+            self._payload_changes, effects.bindings, effects.outcome_runs
         )
         self._apply_erasures(self._payload_changes, used_masks, header.rules_version)
         completed = CompletedRound(
-            header, self._entries, commitments, requests.bound_keys, list(requests.outcome_leaves)
+            header, self._entries, commitments, requests.bound_keys, list(requests.finished_keys)
         )
         self._open_round()
         return completed

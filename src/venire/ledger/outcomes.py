@@ -1,12 +1,13 @@
 """Finds the state of a request key.
 
 From version 2 of the rules, the row of a key holds only the round of its outcome. The rest is
-derived from that round's effects and entries.
+derived from that round's effects and entries. From version 4, signers keep no such row.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from functools import lru_cache
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cache, lru_cache
+from itertools import chain, count
 from typing import Final, NamedTuple
 
 import msgspec
@@ -14,9 +15,14 @@ import msgspec
 from venire.ledger.pending import PendingRequests
 from venire.ledger.schema import Outcome, PendingRequest, Tables
 from venire.ledger.store import OUTCOME_PREFIX
-from venire.protocol.effects import OutcomeRun, decode_effects
+from venire.protocol.effects import OutcomeRun, collect_certified_masks, decode_effects
 from venire.protocol.entries import Accept, Settle
-from venire.protocol.requests import compute_certified_leaf, compute_refused_leaf
+from venire.protocol.payloads import encode_mask
+from venire.protocol.requests import (
+    compute_certified_leaf,
+    compute_refused_leaf,
+    compute_settled_leaf,
+)
 
 # Replies are assembled within a few rounds of their outcome.
 _CACHED_ROW_COUNT: Final = 64
@@ -33,31 +39,73 @@ class FinishedRun(NamedTuple):
 class RoundOutcomes:
     """The outcomes of one round. Their objects are created only if one of them is read."""
 
-    def __init__(self, round_number: int) -> None:
+    def __init__(self, round_number: int, rules_version: int) -> None:
         self.round_number = round_number
         # In the order of `outcomes_root`. An open round appends to it.
         self.runs: list[FinishedRun] = []
-        self._expanded_run_count = 0
+        self.set_rules_version(rules_version)
+
+    def set_rules_version(self, rules_version: int) -> None:
+        """That of the round's own header decides whether a settlement has a single leaf."""
+        self._has_settled_leaves = rules_version >= 4
+        self._expanded_run_count = self._leaf_count = 0
         self._outcomes: dict[bytes, Outcome] = {}
 
     def expand_runs(self) -> dict[bytes, Outcome]:
         """Return the outcomes by request key, in the order of `runs`."""
         outcomes = self._outcomes
-        while self._expanded_run_count < len(self.runs):
-            run, keys, commitments = self.runs[self._expanded_run_count]
+        while (run_index := self._expanded_run_count) < len(self.runs):
+            run, keys, commitments = self.runs[run_index]
             self._expanded_run_count += 1
             position, first_index, settle_position, first_leaf_index, _ = run
+            has_one_leaf = self._has_settled_leaves and settle_position
+            if has_one_leaf:
+                # The runs of a settlement are consecutive.
+                previous_position = run_index and self.runs[run_index - 1].run.settle_position
+                self._leaf_count += previous_position != settle_position
             for offset, key in enumerate(keys):
+                self._leaf_count += not has_one_leaf
                 outcomes[key] = Outcome(
                     commitments[offset],
                     position,
                     first_index + offset,
                     self.round_number,
-                    len(outcomes),
+                    self._leaf_count - 1,
                     settle_position or None,
                     settle_position and first_leaf_index + offset,
                 )
         return outcomes
+
+    def collect_certified_masks(self) -> dict[int, int]:
+        return collect_certified_masks(finished.run for finished in self.runs)
+
+    def compute_leaves(self, get_evidence_hash: Callable[[int], bytes]) -> list[bytes]:
+        """Return the leaves of `outcomes_root`. `get_evidence_hash` takes a `Settle`'s position."""
+        leaves: list[bytes] = []
+        masks = self.collect_certified_masks()
+        for run, keys, commitments in self.runs:
+            if not (position := run.settle_position):
+                leaves += (
+                    compute_refused_leaf(request_key=key, input_commitment=commitment)
+                    for key, commitment in zip(keys, commitments, strict=True)
+                )
+            elif not self._has_settled_leaves:
+                evidence_hash = get_evidence_hash(position)
+                leaves += [
+                    compute_certified_leaf(
+                        request_key=key,
+                        input_commitment=commitment,
+                        evidence_hash=evidence_hash,
+                        leaf_index=leaf_index,
+                    )
+                    for key, commitment, leaf_index in zip(keys, commitments, count(run.leaf_index))
+                ]
+            elif mask := masks.pop(position, 0):
+                evidence_hash, certified = get_evidence_hash(position), encode_mask(mask)
+                leaves.append(
+                    compute_settled_leaf(evidence_hash=evidence_hash, certified=certified)
+                )
+        return leaves
 
 
 class OutcomeIndex:
@@ -73,7 +121,9 @@ class OutcomeIndex:
         if recent_round := self._recent_rounds.get(request_key):
             return recent_round.expand_runs()[request_key]
         row = self.pending.get(request_key) or self._tables.outcomes.get(request_key)
-        return self._get_round_outcomes(row)[request_key] if isinstance(row, int) else row
+        if isinstance(row, int):
+            return self._get_round_outcomes(row).expand_runs()[request_key]
+        return row
 
     def add_recent_keys(self, request_keys: Sequence[bytes], open_round: RoundOutcomes) -> None:
         """`request_keys` are those of the run that has just been added to `open_round`."""
@@ -83,36 +133,46 @@ class OutcomeIndex:
 
     def compute_leaves(self, round_number: int) -> list[bytes]:
         """Return the leaves of the `outcomes_root` of a completed round of version 2."""
-        leaves, evidence_hashes = [], {}
-        for key, outcome in self._get_round_outcomes(round_number).items():
-            commitment, position = outcome.input_commitment, outcome.settle_position
-            if position is None:
-                leaves.append(compute_refused_leaf(request_key=key, input_commitment=commitment))
-                continue
-            if position not in evidence_hashes:
-                settle = self._tables.entries[position].entry
-                assert isinstance(settle, Settle)
-                evidence_hashes[position] = settle.evidence.compute_hash()
-            leaf = compute_certified_leaf(
-                request_key=key,
-                input_commitment=commitment,
-                evidence_hash=evidence_hashes[position],
-                leaf_index=outcome.leaf_index,
-            )
-            leaves.append(leaf)
-        return leaves
+
+        @cache
+        def get_evidence_hash(position: int) -> bytes:
+            settle = self._tables.entries[position].entry
+            assert isinstance(settle, Settle)
+            return settle.evidence.compute_hash()
+
+        return self._get_round_outcomes(round_number).compute_leaves(get_evidence_hash)
+
+    def read_certified_bitmap(self, round_number: int, settle_position: int) -> bytes:
+        """Return the field `certified` of a settlement's certificates, empty before version 4."""
+        if self._tables.rounds[round_number].header.rules_version < 4:
+            return b""
+        runs = self.list_round_runs(round_number)
+        return encode_mask(collect_certified_masks(runs)[settle_position])
+
+    def add_rounds(self, accept_position: int, round_numbers: list[int]) -> None:
+        """Record further rounds with outcomes of an `Accept` of version 4."""
+        table = self._tables.outcome_rounds
+        table[accept_position] = (table.get(accept_position) or []) + round_numbers
 
     def find_leaves(self, accept_position: int, mask: int) -> dict[int, int]:
         """Return, by the position of each `Settle`, the leaves of the requests in `mask`."""
         leaf_masks: defaultdict[int, int] = defaultdict(int)
-        while mask:
-            index = mask.bit_length() - 1
-            for run in self._iterate_runs(self.get_accept(accept_position).request_keys[index]):
+
+        def take_runs(runs: Iterable[OutcomeRun]) -> None:
+            nonlocal mask
+            for run in runs:
                 run_mask = mask >> run.accept_index & (1 << run.request_count) - 1
                 if run_mask and run.accept_position == accept_position:
                     leaf_masks[run.settle_position] |= run_mask << run.leaf_index
                     mask &= ~(run_mask << run.accept_index)
-            mask &= ~(1 << index)
+
+        if round_numbers := self._tables.outcome_rounds.get(accept_position):
+            take_runs(chain.from_iterable(map(self.list_round_runs, round_numbers)))
+        else:
+            while mask:
+                index = mask.bit_length() - 1
+                take_runs(self._iterate_runs(self.get_accept(accept_position).request_keys[index]))
+                mask &= ~(1 << index)
         leaf_masks.pop(0, None)
         return leaf_masks
 
@@ -140,11 +200,12 @@ class OutcomeIndex:
         assert isinstance(entry, Accept)
         return entry
 
-    def _load_round_outcomes(self, round_number: int) -> dict[bytes, Outcome]:
-        outcomes = RoundOutcomes(round_number)
+    def _load_round_outcomes(self, round_number: int) -> RoundOutcomes:
+        header = self._tables.rounds[round_number].header
+        outcomes = RoundOutcomes(round_number, header.rules_version)
         for run in decode_effects(self._tables.state_changes[round_number]).outcome_runs:
             accept = self.get_accept(run.accept_position)
             part = slice(run.accept_index, run.accept_index + run.request_count)
             keys, commitments = accept.request_keys[part], accept.input_commitments[part]
             outcomes.runs.append(FinishedRun(run, keys, commitments))
-        return outcomes.expand_runs()
+        return outcomes

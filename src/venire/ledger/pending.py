@@ -1,6 +1,6 @@
 """The requests that are bound and have no outcome, held without an object per request."""
 
-from collections.abc import Iterable, Iterator, KeysView, Mapping, Sequence
+from collections.abc import Iterator, KeysView, Mapping, Sequence
 from typing import Final
 
 from venire.ledger.schema import PendingRequest
@@ -21,6 +21,10 @@ class OpenAccept:
         self.position, self.gateway, self.model_id = position, entry.gateway, entry.model_id
         # The index in `entry` of each pending request, by its key, in ascending order.
         self.pending_indices = pending_indices
+        # Those indices as a bit mask.
+        self.pending_mask = (1 << len(pending_indices)) - 1
+        if len(pending_indices) < len(entry.request_keys):
+            self.pending_mask = sum(1 << index for index in pending_indices.values())
         # By that index.
         self._commitments: Sequence[bytes] | dict[int, bytes] = entry.input_commitments
         self._deadlines_ms: Sequence[int] | dict[int, int] = entry.deadlines_ms
@@ -70,7 +74,9 @@ class OpenAccept:
         self.min_deadline_ms = stack[-1][0] if stack else time_ms
         return expired
 
-    def remove_requests(self, request_keys: Iterable[bytes]) -> None:
+    def remove_requests(self, request_keys: Sequence[bytes], *, first_index: int) -> None:
+        """`request_keys` are consecutive in the entry, from `first_index` on."""
+        self.pending_mask ^= (1 << len(request_keys)) - 1 << first_index
         indices = self.pending_indices
         for key in request_keys:
             del indices[key]

@@ -15,7 +15,10 @@ class PublicLedger(Ledger):
         if isinstance(entry, entries.RedactedAccept | entries.Redacted) or not logged.is_valid:
             return
         if isinstance(entry, entries.RedactedSettle):
-            # An eviction reads its evidence.
+            if entry.evidence.is_summed():
+                self._settle_commit(self.position, entry.evidence.compute_commitment())
+                return
+            # An eviction before version 4 reads its evidence.
             entry = entries.Settle(
                 evidence=entry.evidence,
                 randomness=entry.randomness,

@@ -8,13 +8,14 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from venire.ledger.erasure import PayloadChange, get_absent_mask
+from venire.ledger.erasure import PayloadChange, build_voided_change, get_absent_mask
 from venire.ledger.history import StoredRound
 from venire.ledger.schema import Tables
 from venire.ledger.store import NullStore
 from venire.protocol.effects import OutcomeRun, decode_effects
 from venire.protocol.entries import Accept, Erase, LoggedEntry, Reseal, Settle
 from venire.protocol.header import Header
+from venire.protocol.payloads import encode_mask
 
 
 class RangeRound(Struct, array_like=True, gc=False):
@@ -37,6 +38,12 @@ class RoundRange(Struct, array_like=True):
     payload_changes: list[PayloadChange] = []
     # The positions among them of entries whose items are all in use.
     fully_used_positions: list[int] = []
+    # By the position of each `Accept` that stays open: the bitmaps of the requests that it bound in
+    # a round of version 4, and of those that the range has finished.
+    bound_bitmaps: dict[int, bytes] = {}
+    finished_bitmaps: dict[int, bytes] = {}
+    # By the position of each `Accept`, the rounds of version 4 that hold its outcomes.
+    outcome_rounds: dict[int, list[int]] = {}
 
 
 def split_rounds(
@@ -47,11 +54,15 @@ def split_rounds(
     payload_changes: list[PayloadChange] = []
     accepts: dict[int, Accept] = {}
     used_counts: Counter[int] = Counter()
+    bound_masks: dict[int, int] = {}
+    finished_masks: Counter[int] = Counter()
     for stored, logged_entries in zip(rounds, entries, strict=True):
         number, remainder = stored.header.round, RangeRound(stored.header, [])
         result.rounds.append(remainder)
         tables.signatures[number] = stored.signature
         tables.state_changes[number] = stored.state_changes
+        effects = decode_effects(stored.state_changes)
+        bindings = {binding.position: binding for binding in effects.bindings}
         for item, logged in zip(stored.entries, logged_entries, strict=True):
             position, entry = item.position, logged.entry
             tables.entries.put_encoded(position, item.data)
@@ -66,11 +77,18 @@ def split_rounds(
                 if isinstance(entry, Accept):
                     accepts[position] = entry
                     remainder.entries.append(position)
+                    if binding := bindings.get(position):
+                        bound_masks[position] = binding.bound_mask
+                        if binding.voided_mask:
+                            payload_changes.append(build_voided_change(number, binding))
                 else:
                     remainder.entries.append((position, entry.evidence.compute_commitment()))
-        effects = decode_effects(stored.state_changes)
         result.closed_accepts.update(effects.closed_accepts)
+        if stored.header.rules_version >= 4:
+            for position in {run.accept_position for run in effects.outcome_runs}:
+                result.outcome_rounds.setdefault(position, []).append(number)
         for run in effects.outcome_runs:
+            finished_masks[run.accept_position] |= (1 << run.request_count) - 1 << run.accept_index
             if run.settle_position:
                 result.certified_count += run.request_count
             else:
@@ -83,6 +101,13 @@ def split_rounds(
                     raise ValueError(f"{run=} repeats an outcome")
             else:
                 result.earlier_runs.append((number, run))
+    result.bound_bitmaps, result.finished_bitmaps = (
+        {
+            position: encode_mask(masks[position])
+            for position in masks.keys() - result.closed_accepts
+        }
+        for masks in (bound_masks, finished_masks)
+    )
     result.payload_changes = [
         payload_change
         for payload_change in payload_changes

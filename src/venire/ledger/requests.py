@@ -2,23 +2,32 @@
 
 import heapq
 from collections import Counter, OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping
 from itertools import count
 
 from venire.ledger.outcomes import FinishedRun, OutcomeIndex, RoundOutcomes
 from venire.ledger.pending import OpenAccept
 from venire.ledger.schema import Counters, Tables
-from venire.protocol.effects import OutcomeRun, RoundEffects
+from venire.protocol.effects import Binding, OutcomeRun, RoundEffects
 from venire.protocol.entries import Accept, Settle
-from venire.protocol.requests import compute_certified_leaf, compute_refused_leaf
+from venire.protocol.payloads import decode_mask, encode_mask, iterate_indices
 
 
 class RequestRegistry:
-    def __init__(self, tables: Tables, counters: Counters, index: OutcomeIndex) -> None:
-        self._accept_times = tables.open_accepts
+    def __init__(
+        self,
+        tables: Tables,
+        counters: Counters,
+        index: OutcomeIndex,
+        *,
+        rules_version: int,
+        has_outcome_index: bool,
+    ) -> None:
+        self._tables = tables
         self._outcomes = tables.outcomes
         self._counters = counters
         self._index = index
+        self._has_outcome_index = has_outcome_index
         self.get_state = index.get_state
         self.pending = index.pending
         self._accepts_by_key = index.pending.accepts_by_key
@@ -27,7 +36,7 @@ class RequestRegistry:
         # By log position, in ascending order. Read-only for callers.
         self.open_accepts: OrderedDict[int, OpenAccept] = OrderedDict()
         self.gateway_pending_counts: Counter[str] = Counter()
-        self.open_round()
+        self.open_round(rules_version)
         self.reload_pending([int.from_bytes(key) for key, _ in tables.open_accepts.scan()])
 
     def reload_pending(self, new_positions: list[int]) -> None:
@@ -41,25 +50,87 @@ class RequestRegistry:
         ):
             collection.clear()
         for position in positions:
-            if (time_ms := self._accept_times.get(position)) is not None:
-                self._add_unbound_requests(self._index.get_accept(position), position, time_ms)
+            if (time_ms := self._tables.open_accepts.get(position)) is not None:
+                entry, bitmap = (
+                    self._index.get_accept(position),
+                    self._tables.pending_masks.get(position),
+                )
+                indices = self._select_keys(entry, decode_mask(bitmap) if bitmap else None)
+                self._open_accept(entry, indices, position, time_ms)
 
-    def open_round(self) -> None:
-        # What the open round has bound, and its outcome leaves by request key.
+    def install_effects(
+        self,
+        new_positions: list[int],
+        *,
+        closed_accepts: set[int],
+        bound_bitmaps: Mapping[int, bytes],
+        finished_bitmaps: Mapping[int, bytes],
+    ) -> None:
+        """Adopt what installed rounds did. The arguments are those of their `RoundRange`."""
+        tables = self._tables
+        for position in closed_accepts.intersection(self.open_accepts):
+            self._delete_rows(position)
+        for position in finished_bitmaps.keys() | bound_bitmaps.keys():
+            # Without either, the `Accept` precedes version 4, and its keys have outcome rows.
+            if bitmap := bound_bitmaps.get(position) or tables.pending_masks.get(position):
+                mask = decode_mask(bitmap) & ~decode_mask(finished_bitmaps.get(position, b""))
+                tables.pending_masks[position] = encode_mask(mask)
+        self.reload_pending(new_positions)
+        if self._rules_version >= 4:
+            self._write_pending_masks(self.open_accepts)
+
+    def open_round(self, rules_version: int) -> None:
+        """`rules_version` is that of the previous round's header."""
+        self._rules_version = rules_version
+        # What the open round has bound and finished. The dict is an ordered set.
         self.bound_keys: list[bytes] = []
-        self.outcome_leaves: dict[bytes, bytes] = {}
-        # By the position of each `Accept` of the open round, the requests that it has bound.
-        self.bound_masks: dict[int, int] = {}
-        self._round_outcomes = RoundOutcomes(self._counters.round + 1)
+        self.finished_keys: dict[bytes, None] = {}
+        self.bindings: list[Binding] = []
+        self._round_outcomes = RoundOutcomes(self._counters.round + 1, rules_version)
+        self._evidence_hashes: dict[int, bytes] = {}  # By the position of each `Settle`.
         self._closed_accepts: list[int] = []
 
-    def write_outcomes(self, rules_version: int) -> None:
-        """Write the rows of the round that has just been counted."""
-        if rules_version > 1:
-            self._outcomes.put_many(self.outcome_leaves, self._counters.round)
-        else:
-            for key, outcome in self._round_outcomes.expand_runs().items():
+    def finish_round(self, rules_version: int) -> list[bytes]:
+        """Write the rows of the round that has just been counted, and return its outcome leaves."""
+        outcomes, number = self._round_outcomes, self._counters.round
+        if rules_version != self._rules_version:
+            outcomes.set_rules_version(rules_version)
+        if rules_version == 1:
+            for key, outcome in outcomes.expand_runs().items():
                 self._outcomes[key] = outcome
+        elif rules_version < 4:
+            self._outcomes.put_many(self.finished_keys, number)
+        else:
+            self._write_version_4_rows(number)
+        return outcomes.compute_leaves(self._evidence_hashes.__getitem__)
+
+    def _write_version_4_rows(self, round_number: int) -> None:
+        new_positions = {binding.position for binding in self.bindings}
+        positions, start_position = set(), self._tables.get_version_4_state().start_position
+        for run, keys, _ in self._round_outcomes.runs:
+            positions.add(run.accept_position)
+            # Erasure and `reload_pending` find the outcomes of an earlier `Accept` by these rows.
+            if self._has_outcome_index or run.accept_position <= start_position:
+                self._outcomes.put_many(keys, round_number)
+        for position in positions:
+            if position <= start_position:
+                continue
+            if position in new_positions:
+                self._tables.outcome_rounds[position] = [round_number]
+            else:
+                self._index.add_rounds(position, [round_number])
+        is_first = self._rules_version < 4
+        self._write_pending_masks(self.open_accepts if is_first else positions | new_positions)
+
+    def _write_pending_masks(self, positions: Iterable[int]) -> None:
+        for position in positions:
+            if accept := self.open_accepts.get(position):
+                self._tables.pending_masks[position] = encode_mask(accept.pending_mask)
+
+    def _delete_rows(self, position: int) -> None:
+        del self._tables.open_accepts[position]
+        if self._rules_version >= 4:
+            del self._tables.pending_masks[position]
 
     def collect_effects(self) -> RoundEffects:
         """Each certified run is already as long as possible, and each refusal is its own run."""
@@ -73,7 +144,7 @@ class RequestRegistry:
             expected = (
                 None if run.settle_position else (run.accept_position, run.accept_index + 1, 0)
             )
-        return RoundEffects(runs, self._closed_accepts)
+        return RoundEffects(runs, self._closed_accepts, self.bindings)
 
     def get_oldest_pending_position(self) -> int | None:
         """Return the log position of the first `Accept` that still has a pending request."""
@@ -85,27 +156,42 @@ class RequestRegistry:
             counts[accept.model_id] += len(accept.pending_indices)
         return counts
 
-    def bind_requests(self, entry: Accept, *, position: int, time_ms: int) -> None:
+    def bind_requests(
+        self,
+        entry: Accept,
+        *,
+        position: int,
+        time_ms: int,
+        bound_mask: int | None,
+        voided_mask: int,
+    ) -> Binding:
+        """`bound_mask` marks the keys that were unbound. With None, the outcome rows decide."""
         # The heap keeps the positions of closed accepts until it is rebuilt.
         if len(self._deadlines) > 2 * len(self.open_accepts) + 1024:
             self._deadlines = [item for item in self._deadlines if item[1] in self.open_accepts]
             heapq.heapify(self._deadlines)
-        indices = self._add_unbound_requests(entry, position, time_ms)
-        if len(indices) == len(entry.request_keys):
-            self.bound_masks[position] = (1 << len(indices)) - 1
-        else:
-            self.bound_masks[position] = sum(1 << index for index in indices.values())
-        if indices:
+        assert bound_mask is not None or self._has_outcome_index or self._rules_version < 4
+        indices = self._select_keys(entry, bound_mask)
+        if accept := self._open_accept(entry, indices, position, time_ms):
             self.bound_keys += indices
-            self._accept_times[position] = time_ms
+            self._tables.open_accepts[position] = time_ms
         else:
             self._closed_accepts.append(position)
+        mask = accept.pending_mask if accept else 0
+        self.bindings.append(binding := Binding(position, mask, mask & voided_mask))
         self.refuse_expired_requests(time_ms)
+        return binding
 
-    def _add_unbound_requests(self, entry: Accept, position: int, time_ms: int) -> dict[bytes, int]:
-        """Return the index in `entry` of each key that it binds."""
-        keys, pending, finished = entry.request_keys, self._accepts_by_key, self.outcome_leaves
-        rows, indices = self._outcomes.get_many(keys), dict(zip(keys, count()))
+    def _select_keys(self, entry: Accept, mask: int | None) -> dict[bytes, int]:
+        """Return the index in `entry` of each key in `mask`, or with None of each unbound key."""
+        keys, pending, finished = entry.request_keys, self._accepts_by_key, self.finished_keys
+        indices = dict(zip(keys, count()))
+        if mask is not None:
+            if mask.bit_count() < len(keys):
+                indices = {keys[index]: index for index in iterate_indices(mask)}
+            assert len(indices) == mask.bit_count() and pending.keys().isdisjoint(indices)
+            return indices
+        rows = self._outcomes.get_many(keys)
         if not (
             len(indices) == len(keys) == rows.count(None)
             and pending.keys().isdisjoint(keys)
@@ -115,35 +201,31 @@ class RequestRegistry:
             for index, (key, row) in enumerate(zip(keys, rows, strict=True)):
                 if row is None and key not in pending and key not in finished:
                     indices.setdefault(key, index)
-        if indices:
-            accept = OpenAccept(entry, indices, position=position, time_ms=time_ms)
-            self.open_accepts[position] = accept
-            pending.update(dict.fromkeys(indices, accept))
-            heapq.heappush(self._deadlines, (accept.min_deadline_ms, position))
-            self.gateway_pending_counts[entry.gateway] += len(indices)
         return indices
 
+    def _open_accept(
+        self, entry: Accept, indices: dict[bytes, int], position: int, time_ms: int
+    ) -> OpenAccept | None:
+        if not indices:
+            return None
+        accept = OpenAccept(entry, indices, position=position, time_ms=time_ms)
+        self.open_accepts[position] = accept
+        self._accepts_by_key.update(dict.fromkeys(indices, accept))
+        heapq.heappush(self._deadlines, (accept.min_deadline_ms, position))
+        self.gateway_pending_counts[entry.gateway] += len(indices)
+        return accept
+
     def certify_requests(self, entry: Settle, *, position: int) -> None:
-        keys, commitments = entry.request_keys, entry.input_commitments
-        evidence_hash, start = entry.evidence.compute_hash(), 0
+        keys, commitments, start = entry.request_keys, entry.input_commitments, 0
+        self._evidence_hashes[position] = entry.evidence.compute_hash()
         while start < len(keys):
             accept = self._accepts_by_key.get(keys[start])
             if not (accept and (request_count := accept.count_matching_leaves(entry, start))):
                 start += 1
                 continue
-            stop = start + request_count
-            leaves = [
-                compute_certified_leaf(
-                    request_key=keys[leaf_index],
-                    input_commitment=commitments[leaf_index],
-                    evidence_hash=evidence_hash,
-                    leaf_index=leaf_index,
-                )
-                for leaf_index in range(start, stop)
-            ]
-            index = accept.pending_indices[keys[start]]
+            stop, index = start + request_count, accept.pending_indices[keys[start]]
             run = OutcomeRun(accept.position, index, position, start, request_count)
-            self._record_run(FinishedRun(run, keys[start:stop], commitments[start:stop]), leaves)
+            self._record_run(FinishedRun(run, keys[start:stop], commitments[start:stop]))
             self._counters.certified_count += request_count
             start = stop
 
@@ -157,22 +239,22 @@ class RequestRegistry:
                 heapq.heappush(self._deadlines, (accept.min_deadline_ms, position))
         for _, key in sorted(expired):
             request = self.pending[key]
-            leaf = compute_refused_leaf(request_key=key, input_commitment=request.input_commitment)
             run = OutcomeRun(request.accept_position, request.accept_index, 0, 0, 1)
-            self._record_run(FinishedRun(run, (key,), (request.input_commitment,)), [leaf])
+            self._record_run(FinishedRun(run, (key,), (request.input_commitment,)))
         self._counters.refused_count += len(expired)
 
-    def _record_run(self, finished: FinishedRun, leaves: Sequence[bytes]) -> None:
+    def _record_run(self, finished: FinishedRun) -> None:
         keys, position = finished.request_keys, finished.run.accept_position
-        accept = self.open_accepts[position]
+        accept, accepts_by_key = self.open_accepts[position], self._accepts_by_key
         for key in keys:
-            del self._accepts_by_key[key]
+            del accepts_by_key[key]
         self.gateway_pending_counts[accept.gateway] -= len(keys)
         if len(keys) < len(accept.pending_indices):
-            accept.remove_requests(keys)
+            accept.remove_requests(keys, first_index=finished.run.accept_index)
         else:
-            del self.open_accepts[position], self._accept_times[position]
+            del self.open_accepts[position]
+            self._delete_rows(position)
             self._closed_accepts.append(position)
-        self.outcome_leaves.update(zip(keys, leaves, strict=True))
+        self.finished_keys |= dict.fromkeys(keys)
         self._round_outcomes.runs.append(finished)
         self._index.add_recent_keys(keys, self._round_outcomes)

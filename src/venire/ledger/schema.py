@@ -99,6 +99,24 @@ class Departure(_Row, frozen=True):
     position: int
 
 
+class VoidRow(_Row, frozen=True):
+    time_ms: int
+    request_keys: tuple[bytes, ...]
+    tenant_keys: tuple[bytes, ...]
+
+
+class Version4State(_Row, frozen=True):
+    """It is not part of `Counters`, whose encoding the headers of version 1 cover."""
+
+    # The log position and time at which an earlier network started version 4.
+    start_position: int = 0
+    start_time_ms: int = 0
+    # The log position of the policy's `pruned_round` at that time.
+    pruned_position: int = 0
+    # The log position of the latest void that has been dropped.
+    void_horizon: int = 0
+
+
 class Counters(Struct, kw_only=True, array_like=True):
     """The state that is neither in the latest header nor in a table."""
 
@@ -126,6 +144,8 @@ class Tables:
         self.signed_round = Table(self._signature_buffer, b"z", int)
         # Under the empty key: the latest valid change, which is in force from the next epoch.
         self.policy_change = ResidentTable(Table(buffer, b"l", ChangePolicy))
+        # Under the empty key, unless every field has its default.
+        self.version_4_state = ResidentTable(Table(buffer, b"N", Version4State))
         # By round number. Round 0 is derived from the genesis file and has no signature.
         self.rounds = Table(buffer, b"r", Round)
         self.signatures = Table(self._signature_buffer, b"s", bytes)
@@ -144,6 +164,12 @@ class Tables:
         self.settled_commits = Table(buffer, b"t", CommitLocation)
         # The log time of each `Accept` that has a pending request.
         self.open_accepts = Table(buffer, b"p", int)
+        # From version 4, the bitmap of its pending requests.
+        self.pending_masks = Table(buffer, b"P", bytes)
+        # For each `Accept` of version 4, the rounds that hold its outcomes.
+        self.outcome_rounds = Table(buffer, b"O", list[int])
+        # The entries that void keys. See `venire.ledger.voids`.
+        self.voids = Table(buffer, b"V", VoidRow)
         # By request key. See `OutcomeIndex`.
         self.outcomes = Table(buffer, OUTCOME_PREFIX, cast("type[Outcome | int]", Outcome | int))
         # By name: how far one of this replica's background scans has come.
@@ -175,6 +201,9 @@ class Tables:
 
     def get_policy_change(self) -> ChangePolicy | None:
         return self.policy_change.rows.get(b"")
+
+    def get_version_4_state(self) -> Version4State:
+        return self.version_4_state.rows.get(b"") or Version4State()
 
     def encode_state_changes(self) -> bytes:
         """Return the open round's writes other than its entries and payloads, in key order."""

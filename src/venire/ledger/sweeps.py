@@ -25,7 +25,7 @@ def drop_version_1_copies(ledger: Ledger) -> Iterator[None]:
             return
         stop = tables.rounds[number + 1].header.log_position + 1
         for key, _ in tables.entries.scan_encoded(range(previous.log_position + 1, stop)):
-            ledger.erasures.drop_unused_items(int.from_bytes(key))
+            ledger.erasures.drop_unused_items(int.from_bytes(key), round_number=number + 1)
         tables.cursors[_VERSION_1_CURSOR] = number + 1
         if number % _ROUNDS_PER_STEP == 0:
             yield

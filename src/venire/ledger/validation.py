@@ -20,7 +20,9 @@ from venire.protocol.epochs import Epoch
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Evidence, resolve_statements, resolve_workers
 from venire.protocol.header import Header, SignedHeader
+from venire.protocol.merkle import is_valid_path
 from venire.protocol.policy import Policy
+from venire.protocol.requests import compute_settled_leaf
 from venire.protocol.threshold import are_shares_of_key
 
 
@@ -50,12 +52,19 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
         case entries.Accept():
             pending_count = ledger.requests.gateway_pending_counts[entry.gateway]
             is_full = policy.rules_version > 1 and pending_count >= limits.MAX_PENDING_PER_GATEWAY
-            return None if is_full else []
+            is_stale = isinstance(entry, entries.Bind) and not ledger.voids.can_bind(entry)
+            return None if is_full or is_stale else []
         case entries.Sync():
             return []
         case entries.Commit():
             return [] if _can_commit(ledger, entry) else None
-        case entries.ReportAbsence() | entries.Ban() | entries.Erase() | entries.Reseal():
+        case (
+            entries.ReportAbsence()
+            | entries.Ban()
+            | entries.Erase()
+            | entries.Reseal()
+            | entries.Void()
+        ):
             return [] if policy.has_gateway(entry.gateway) else None
         case entries.PutRecord():
             return [] if _can_put_record(ledger, entry) else None
@@ -71,6 +80,18 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
             is_allowed = membership.find_issue_error(entry, ledger.time_ms) is None
         case entries.Revoke():
             is_allowed = ledger.tables.spent_invites.get(entry.invite_key) != b""
+        case entries.EvictProven():
+            if not (
+                membership.can_evict(entry.public_key) and _is_proven_settlement(ledger, entry)
+            ):
+                return None
+            arguments = (
+                ledger.genesis.beacon_key,
+                entry.outcome.header.compute_hash(),
+                entry.outcome.signature,
+            )
+            beacon_check = SignatureCheck(bls.verify_signature, arguments)
+            return [build_signature_check(ledger, entry), beacon_check]
         case entries.Evict():
             is_allowed = membership.can_evict(entry.public_key) and _is_contradicted(ledger, entry)
         case entries.ChangeTenants():
@@ -84,7 +105,7 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
 
 
 def is_of_current_rules(ledger: Ledger, entry: entries.Entry) -> bool:
-    if entries.restrict_entry(entry, ledger.header.rules_version) is not entry:
+    if ledger.header.rules_version < entries.get_first_version(entry):
         return False
     if ledger.header.rules_version > 1:
         return not isinstance(entry, entries.ReportAbsence | entries.Ban)
@@ -115,7 +136,14 @@ def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
         return "the signers' share keys, in this order, are not shares of the beacon key"
     if not latest.pruned_round <= pruned_round <= ledger.header.round:
         return f"{pruned_round=} must be between {latest.pruned_round} and {ledger.header.round}"
-    position = ledger.tables.rounds[pruned_round].header.log_position
+    position, end_position = policy.pruned_position, ledger.header.log_position
+    if ledger.header.rules_version < 4:
+        position = ledger.tables.rounds[pruned_round].header.log_position
+    elif not latest.pruned_position <= position <= end_position:
+        limits_text = f"{latest.pruned_position} and {end_position}"
+        return f"pruned_position={position} must be between {limits_text}"
+    elif (pruned_round == latest.pruned_round) != (position == latest.pruned_position):
+        return f"{pruned_round=} and pruned_position={position} must change together"
     pending_position = ledger.requests.get_oldest_pending_position()
     if pending_position is not None and pending_position <= position:
         return f"{pruned_round=} would delete the text of a pending request"
@@ -175,6 +203,18 @@ def _is_contradicted(ledger: Ledger, entry: entries.Evict) -> bool:
     )
 
 
+def _is_proven_settlement(ledger: Ledger, entry: entries.EvictProven) -> bool:
+    """Check all but the signatures. `settle_position` is only a hint for readers."""
+    outcome, evidence = entry.outcome, entry.evidence
+    leaf = compute_settled_leaf(evidence_hash=evidence.compute_hash(), certified=entry.certified)
+    root = outcome.header.outcomes_root
+    return (
+        outcome.header.network_id == ledger.network_id
+        and is_valid_path(outcome.path, leaf=leaf, leaf_index=outcome.index, root=root)
+        and evidence.contradicts(entry.execution)
+    )
+
+
 def find_open_draw(ledger: Ledger, evidence: Evidence) -> Header | None:
     """Return the header that drew the committees of `evidence`, if it can be settled now."""
     location = ledger.tables.open_commits.rows.get(evidence.compute_commitment())
@@ -188,9 +228,21 @@ def find_open_draw(ledger: Ledger, evidence: Evidence) -> Header | None:
     return ledger.get_header(location.round)
 
 
+def can_settle(
+    ledger: Ledger, entry: entries.Settle | entries.RedactedSettle, draw: Header
+) -> bool:
+    """Return whether the present rules allow the form of `entry`, which `draw` has drawn."""
+    if isinstance(entry, entries.RedactedSettle):
+        return ledger.header.rules_version >= 4 or not entry.evidence.is_summed()
+    if isinstance(entry, entries.Certify) and entry.draw_position != draw.log_position:
+        return False
+    return is_of_current_rules(ledger, entry)
+
+
 def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[SignatureCheck] | None:
     evidence = entry.evidence
-    if (header := find_open_draw(ledger, evidence)) is None:
+    header = find_open_draw(ledger, evidence)
+    if header is None or not can_settle(ledger, entry, header):
         return None
     epoch = ledger.epochs.get_epoch(header.epoch)
     signed = SignedHeader(header, entry.randomness)

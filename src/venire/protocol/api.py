@@ -163,7 +163,7 @@ class EvictionProof(Struct, frozen=True, kw_only=True):
 
     index: Uint
     eviction: LoggedEntry
-    settlement: PublicEntry
+    settlement: PublicEntry | None  # None from rules version 4, whose eviction holds the evidence.
     time_ms: int | None = None  # The log time of the eviction's round.
     invite_key: Hash | None = None
 

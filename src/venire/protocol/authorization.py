@@ -84,12 +84,19 @@ def sign_policy(policy: Policy, *, network_id: bytes, operator_secret: bytes) ->
 
 
 def sign_tenants(
-    value: bytes, previous: ChangeTenants | None, *, network_id: bytes, operator_secret: bytes
+    value: bytes,
+    previous: ChangeTenants | None,
+    *,
+    network_id: bytes,
+    operator_secret: bytes,
+    voided_keys: tuple[bytes, ...] = (),
 ) -> ChangeTenants:
     previous_hash = hash_payload(previous.encode() if previous else b"")
-    message = hash_fields("change-tenants", network_id, previous_hash, value)
-    signature = ed25519.sign_message(operator_secret, message)
-    return ChangeTenants(previous_hash=previous_hash, value=value, signature=signature)
+    entry = ChangeTenants(
+        previous_hash=previous_hash, value=value, signature=b"", voided_keys=voided_keys
+    )
+    message = _compute_tenants_message(entry, network_id)
+    return replace(entry, signature=ed25519.sign_message(operator_secret, message))
 
 
 def sign_tick(reading: ClockReading, *, network_id: bytes, clock_secret: bytes) -> Tick:
@@ -119,7 +126,7 @@ def verify_entry_signatures(entry: SignedEntry, network_id: bytes, operator_key:
             message = entry.execution.compute_message(network_id, entry.draw)
             return bls.verify_signature(entry.public_key, message, entry.signature)
         case ChangeTenants():
-            message = hash_fields("change-tenants", network_id, entry.previous_hash, entry.value)
+            message = _compute_tenants_message(entry, network_id)
             return ed25519.verify_signature(operator_key, message, entry.signature)
         case ChangePolicy():
             message = hash_fields("change-policy", network_id, entry.policy)
@@ -148,6 +155,11 @@ def _compute_invite_message(invite: Invite, network_id: bytes) -> bytes:
 
 def _compute_issue_message(entry: Issue, network_id: bytes) -> bytes:
     return hash_fields("issue", network_id, entry.invite_keys, entry.replaced_keys, entry.expiry_ms)
+
+
+def _compute_tenants_message(entry: ChangeTenants, network_id: bytes) -> bytes:
+    extension = (entry.voided_keys,) if entry.voided_keys else ()
+    return hash_fields("change-tenants", network_id, entry.previous_hash, entry.value, *extension)
 
 
 def _compute_leave_message(entry: Leave, network_id: bytes) -> bytes:

@@ -26,6 +26,9 @@ UncompressedSignature: TypeAlias = Annotated[bytes, Meta(min_length=96, max_leng
 # The keys that all signed one message, the message, and the sum of their signatures.
 Statement: TypeAlias = tuple[Sequence[bytes], bytes, bytes]
 
+# The neutral element of a sum of signatures.
+ZERO_SIGNATURE: Final = b"\xc0" + bytes(47)
+
 _GENERATOR: Final = BlstP2Element.uncompress(G2Point().to_compressed_bytes())
 _G1_INFINITY: Final = BlstP1Element()
 _G2_INFINITY: Final = BlstP2Element()

@@ -10,7 +10,7 @@ from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Evidence
 from venire.protocol.header import SignedHeader
 from venire.protocol.inputs import ModelInput
-from venire.protocol.limits import MAX_QUERY_SIZE_BYTES, MAX_RULES_VERSION
+from venire.protocol.limits import MAX_CERTIFIED_BATCH_SIZE, MAX_QUERY_SIZE_BYTES, MAX_RULES_VERSION
 from venire.protocol.merkle import MerklePath
 from venire.protocol.output import Output as Output
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
@@ -21,6 +21,8 @@ REFUSAL_REASON: Final = "deadline_exceeded"
 TenantId: TypeAlias = Annotated[
     bytes, Meta(min_length=TENANT_ID_SIZE_BYTES, max_length=TENANT_ID_SIZE_BYTES)
 ]
+# The leaves of a batch that its settlement has certified, little-endian.
+LeafBitmap: TypeAlias = Annotated[bytes, Meta(max_length=MAX_CERTIFIED_BATCH_SIZE // 8)]
 
 
 class Inclusion(SignedHeader, frozen=True):
@@ -42,12 +44,13 @@ class RefusalReceipt(_OutcomeProof, frozen=True, kw_only=True, tag="refusal"):
     pass
 
 
-class Certificate(_OutcomeProof, frozen=True, kw_only=True, tag="answer"):
+class Certificate(_OutcomeProof, frozen=True, kw_only=True, omit_defaults=True, tag="answer"):
     draw: Inclusion
     evidence: Evidence
     leaf_index: Uint
     input_path: MerklePath
     output_path: MerklePath
+    certified: LeafBitmap = b""  # From version 4.
 
 
 class Reply(Record, frozen=True, kw_only=True, omit_defaults=True):

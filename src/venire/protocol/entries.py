@@ -10,6 +10,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from venire.protocol import bls, ed25519
+from venire.protocol.certificate import Inclusion, LeafBitmap
 from venire.protocol.encoding import (
     HASH_SIZE_BYTES,
     Hash,
@@ -19,16 +20,23 @@ from venire.protocol.encoding import (
     hash_fields,
     is_extended,
 )
-from venire.protocol.evidence import Draw, Evidence, Execution
+from venire.protocol.evidence import Draw, Evidence, Execution, Version3Evidence
 from venire.protocol.header import SignedHeader
-from venire.protocol.limits import DISHONEST_DIVISOR, MAX_BATCH_SIZE, MAX_SHARED_RECORD_SIZE_BYTES
+from venire.protocol.limits import (
+    DISHONEST_DIVISOR,
+    MAX_BATCH_SIZE,
+    MAX_CERTIFIED_BATCH_SIZE,
+    MAX_SHARED_RECORD_SIZE_BYTES,
+)
 from venire.protocol.payloads import is_complete_payload
 from venire.protocol.policy import Policy, Version3Policy
-from venire.protocol.requests import build_input_tree
+from venire.protocol.requests import TENANT_TAG_SIZE_BYTES, build_input_tree
 
 MAX_REPORTED_KEY_COUNT: Final = 1024
 MAX_ISSUED_INVITE_COUNT: Final = 2048
 MAX_ERASURE_TARGET_COUNT: Final = 256
+# A tenant's ID and bitmap, and a size, for each request.
+_MAX_BILLING_SIZE_BYTES: Final = 64 * MAX_BATCH_SIZE
 _PER_REQUEST: Final = Meta(min_length=1, max_length=MAX_BATCH_SIZE)
 _RECORD_PREFIX: Final = b"\x01"  # The version of the record format.
 
@@ -49,6 +57,33 @@ class Accept(Record, frozen=True, kw_only=True, omit_defaults=True, tag="accept"
     def __post_init__(self) -> None:
         if not len(self.request_keys) == len(self.input_commitments) == len(self.deadlines_ms):
             raise ValueError("request_keys, input_commitments and deadlines_ms differ in length")
+
+
+class Bind(Accept, frozen=True, kw_only=True, tag="bind"):
+    """The `Accept` of version 4. A request that a later void covers is erased as it is bound."""
+
+    items_hash: Hash
+    # For each request, the log position of the latest header that its gateway had at its admission.
+    admitted_positions: tuple[Uint, ...]
+    tenant_tags: bytes  # The concatenation of each request's `compute_tenant_tag`.
+    # The encrypted tenants and sizes. Unlike the payload, they outlive an erasure.
+    billing: Annotated[bytes, Meta(max_length=_MAX_BILLING_SIZE_BYTES)]
+
+    def __post_init__(self) -> None:
+        Accept.__post_init__(self)
+        count = len(self.request_keys)
+        if len(self.admitted_positions) != count:
+            raise ValueError("request_keys and admitted_positions differ in length")
+        if len(self.tenant_tags) != count * TENANT_TAG_SIZE_BYTES:
+            raise ValueError(f"tenant_tags must have {TENANT_TAG_SIZE_BYTES} bytes per request")
+
+
+class Void(Record, frozen=True, kw_only=True, tag="void"):
+    """From version 4. Erases each request with one of these keys that is admitted but unbound."""
+
+    gateway: Name
+    nonce: Hash  # Without it, the public log's hash would confirm guessed keys.
+    request_keys: Annotated[tuple[Hash, ...], _PER_REQUEST]
 
 
 class Commit(Record, frozen=True, omit_defaults=True, tag="commit"):
@@ -73,12 +108,25 @@ class Settle(Record, frozen=True, kw_only=True, omit_defaults=True, tag="settle"
     def __post_init__(self) -> None:
         if len(self.request_keys) != len(self.input_commitments):
             raise ValueError("request_keys and input_commitments differ in length")
+        if self.evidence.is_summed() != isinstance(self, Certify):
+            raise ValueError("the evidence must have sums of signatures exactly in a certify entry")
 
     def has_matching_root(self) -> bool:
         tree = build_input_tree(
             request_keys=self.request_keys, input_commitments=self.input_commitments
         )
         return tree.root == self.evidence.roots[0]
+
+
+class Certify(Settle, frozen=True, kw_only=True, tag="certify"):
+    """The `Settle` of version 4."""
+
+    request_keys: Annotated[
+        tuple[Hash, ...], Meta(min_length=1, max_length=MAX_CERTIFIED_BATCH_SIZE)
+    ]
+    items_hash: Hash
+    # The `log_position` of the draw's header, by which a log member knows the draw's age.
+    draw_position: Uint
 
 
 class Sync(Record, frozen=True, tag="sync"):
@@ -173,6 +221,14 @@ class Evict(Record, frozen=True, kw_only=True, tag="evict"):
     signature: bls.Signature
 
 
+class EvictProven(Evict, frozen=True, kw_only=True, tag="evict_proven"):
+    """The `Evict` of version 4. It proves the settlement, so no replica needs that entry."""
+
+    evidence: Evidence
+    certified: LeafBitmap
+    outcome: Inclusion  # Of the settlement's outcome leaf.
+
+
 class ChangePolicy(Record, frozen=True, tag="change_policy"):
     policy: Policy
     signature: ed25519.Signature
@@ -217,7 +273,7 @@ class Reseal(Record, frozen=True, kw_only=True, tag="reseal"):
     items_hash: Hash
 
 
-class ChangeTenants(Record, frozen=True, kw_only=True, tag="change_tenants"):
+class ChangeTenants(Record, frozen=True, kw_only=True, omit_defaults=True, tag="change_tenants"):
     """From version 3. Replaces all tenants, their settings and the hashes of their API keys."""
 
     # Of the encoding of the entry that it replaces, or of no bytes. It cannot be replayed.
@@ -225,6 +281,8 @@ class ChangeTenants(Record, frozen=True, kw_only=True, tag="change_tenants"):
     # Encrypted with the gateway secret.
     value: Annotated[bytes, Meta(max_length=MAX_SHARED_RECORD_SIZE_BYTES)]
     signature: ed25519.Signature
+    # From version 4: the keys of tenants whose admitted but unbound requests are to be erased.
+    voided_keys: Annotated[tuple[Hash, ...], Meta(max_length=MAX_BATCH_SIZE)] = ()
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -258,8 +316,9 @@ Version2Entry: TypeAlias = (
     | Reseal
     | Malformed
 )
-# A type that is added here has no payload, and counts as `Malformed` before version 3.
-Entry: TypeAlias = Version2Entry | ChangeTenants
+Version4Entry: TypeAlias = Bind | Void | Certify | EvictProven
+# A type that is added here counts as `Malformed` before the version that `get_first_version` gives.
+Entry: TypeAlias = Version2Entry | ChangeTenants | Version4Entry
 
 
 class RedactedAccept(Record, frozen=True, tag="redacted_accept"):
@@ -281,7 +340,7 @@ class RedactedSettle(Record, frozen=True, tag="redacted_settle"):
 class Redacted(Record, frozen=True, tag="redacted"):
     """Stands for an entry of which only the type is public."""
 
-    entry_type: Literal["put_record", "erase", "change_tenants"]
+    entry_type: Literal["put_record", "erase", "change_tenants", "void"]
     entry_hash: Hash
 
 
@@ -334,6 +393,8 @@ def redact_entry(logged: PublicEntry) -> PublicEntry:
             redacted = Redacted("put_record", hash_fields("redacted", entry))
         case Erase():
             redacted = Redacted("erase", hash_fields("redacted", entry))
+        case Void():
+            redacted = Redacted("void", hash_fields("redacted", entry))
         case ChangeTenants():
             redacted = Redacted("change_tenants", hash_fields("redacted", entry))
         case _:
@@ -343,7 +404,13 @@ def redact_entry(logged: PublicEntry) -> PublicEntry:
 
 def _hash_requests(entry: Accept | Settle, deadlines: bytes) -> bytes:
     keys, commitments = b"".join(entry.request_keys), b"".join(entry.input_commitments)
-    return hash_fields("requests", keys, commitments, deadlines, entry.items_hash)
+    extension: tuple[bytes | int, ...] = ()
+    if isinstance(entry, Bind):
+        positions = struct.pack(f">{len(entry.request_keys)}Q", *entry.admitted_positions)
+        extension = positions, entry.tenant_tags, entry.billing
+    elif isinstance(entry, Certify):
+        extension = (entry.draw_position,)
+    return hash_fields("requests", keys, commitments, deadlines, entry.items_hash, *extension)
 
 
 def requires_version_2(entry: Entry) -> bool:
@@ -355,11 +422,11 @@ def requires_version_2(entry: Entry) -> bool:
     )
 
 
-def restrict_entry(entry: Entry, rules_version: int) -> Entry:
+def restrict_entry(entry: Entry, rules_version: int, payload: bytes = b"") -> Entry:
     """Return what the record of `entry` decodes to in the release that added `rules_version`."""
-    if rules_version >= _get_first_version(entry):
+    if rules_version >= get_first_version(entry):
         return entry
-    return Malformed(hash_payload(encode_record(entry)))
+    return Malformed(hash_payload(encode_record(entry, payload)))
 
 
 class RecordHead(msgspec.Struct, frozen=True, gc=False):
@@ -368,6 +435,7 @@ class RecordHead(msgspec.Struct, frozen=True, gc=False):
     tag: str = msgspec.field(name="type")
     # The only gateway that may append the entry, if it names one.
     gateway: str | None = None
+    draw_position: int | None = None  # Of a `Certify`.
 
     @property
     def entry_type(self) -> type:
@@ -380,24 +448,39 @@ _ENTRY_TYPES_BY_TAG: Final[dict[str, type]] = {
 _HEAD_DECODER: Final = msgspec.msgpack.Decoder(tuple[RecordHead, msgspec.Raw])
 
 
-def _get_first_version(entry: Entry) -> int:
+def get_first_version(entry: Entry) -> int:
     """Return the rules whose release first decoded `entry`, or 1 for those up to version 2."""
-    if isinstance(entry, ChangePolicy) and entry.policy.has_windowed_model():
-        return 4
-    return 1 if isinstance(entry, Version2Entry) else 3
+    if isinstance(entry, ChangePolicy):
+        return 4 if entry.policy.has_windowed_model() or entry.policy.pruned_position else 1
+    if isinstance(entry, ChangeTenants):
+        return 4 if entry.voided_keys else 3
+    return 4 if isinstance(entry, Version4Entry) else 1
 
 
 class Version3ChangePolicy(ChangePolicy, frozen=True, tag="change_policy"):
-    policy: Version3Policy
+    policy: Version3Policy  # type: ignore[assignment]
 
 
-def _is_earlier_record(entry: Entry, data: bytes) -> bool:
-    """Return whether the release of version 2 or 3 decodes `data` to `entry` too."""
-    if not isinstance(entry, ChangePolicy):
-        return isinstance(entry, Version2Entry)
+class Version3Settle(Settle, frozen=True, kw_only=True, tag="settle"):
+    evidence: Version3Evidence
+
+
+_VERSION_3_DECODER: Final = msgspec.msgpack.Decoder(
+    tuple[Version3ChangePolicy | Version3Settle, bytes]
+)
+
+
+def _is_decodable(entry: Entry, payload: bytes, data: bytes) -> bool:
+    """Return whether `data` is the canonical record, or one that release 0.2.0 decodes too."""
+    is_extended_type = type(entry) in (ChangePolicy, Settle)
+    if not is_extended_type and get_first_version(entry) == 1:
+        return True
+    # `restrict_entry` needs an entry of a later version to determine its record.
+    if (is_canonical := encode_record(entry, payload) == data) or not is_extended_type:
+        return is_canonical
     # The record may have a field of version 4 that a repeated key overrides.
     try:
-        msgspec.msgpack.decode(data[len(_RECORD_PREFIX) :], type=tuple[Version3ChangePolicy, bytes])
+        _VERSION_3_DECODER.decode(data[len(_RECORD_PREFIX) :])
     except msgspec.DecodeError:
         return False
     return True
@@ -406,13 +489,13 @@ def _is_earlier_record(entry: Entry, data: bytes) -> bool:
 _RECORD_DECODER: Final = msgspec.msgpack.Decoder(tuple[Entry, bytes])
 _CHECK_COSTS_MS: Final[dict[type, int]] = {
     # Their validation takes pairings or other curve arithmetic.
-    Settle: 8,
-    ChangePolicy: 8,
+    **dict.fromkeys((Settle, Certify, ChangePolicy), 8),
     Join: 3,
     Leave: 2,
     Evict: 2,
+    EvictProven: 4,
     # They request a round, which a signer syncs, signs, sends and verifies.
-    **dict.fromkeys((Commit, Sync, PutRecord, Erase, ChangeTenants), 5),
+    **dict.fromkeys((Commit, Sync, PutRecord, Erase, Void, ChangeTenants), 5),
 }
 _BYTES_PER_MS: Final = 16 << 10
 
@@ -423,8 +506,11 @@ def hash_payload(payload: bytes) -> bytes:
 
 def is_matching_payload(entry: Entry, payload: bytes, *, trust_items: bool = False) -> bool:
     if isinstance(entry, Accept | Settle | Reseal):
+        item_count = MAX_CERTIFIED_BATCH_SIZE if isinstance(entry, Certify) else MAX_BATCH_SIZE
         return entry.payload_hash == hash_payload(payload) and (
-            trust_items or not entry.items_hash or is_complete_payload(payload, entry.items_hash)
+            trust_items
+            or not entry.items_hash
+            or is_complete_payload(payload, entry.items_hash, max_item_count=item_count)
         )
     return not payload
 
@@ -444,10 +530,8 @@ def decode_record(data: bytes, *, is_known_valid: bool = False) -> tuple[Entry, 
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             pass
         else:
-            # `restrict_entry` needs an entry of a later version to determine its record.
-            if is_matching_payload(entry, payload, trust_items=is_known_valid) and (
-                _is_earlier_record(entry, data) or encode_record(entry) == data
-            ):
+            is_complete = is_matching_payload(entry, payload, trust_items=is_known_valid)
+            if is_complete and _is_decodable(entry, payload, data):
                 return entry, payload
     return Malformed(hash_payload(data)), b""
 

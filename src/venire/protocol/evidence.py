@@ -75,6 +75,11 @@ def compute_commitment(
     return hash_fields("commitment", nonce, model_id, *roots, *worker_signatures, *extension)
 
 
+def sum_signatures(signatures: Sequence[bytes]) -> bytes:
+    """Raise InvalidPointError if one is not on the curve. The sum is unverified."""
+    return bls.combine_signatures((signature, 1) for signature in signatures)
+
+
 def compute_commitment_leaf(commitment: bytes) -> bytes:
     """Hash `commitment` again, or a gateway could commit to a whole subtree in one entry."""
     return hash_fields("committed", commitment)
@@ -86,15 +91,27 @@ class Evidence(Record, frozen=True, kw_only=True, omit_defaults=True):
     roots: Annotated[tuple[Hash, ...], _PER_ROOT]
     # Indices into `keys_by_index` of the draw round's epoch.
     workers: Annotated[tuple[Uint, ...], _PER_SEGMENT]
-    worker_signatures: Annotated[tuple[bls.Signature, ...], _PER_SEGMENT]
+    # One per segment, or from version 4 only their sum.
+    worker_signatures: Annotated[tuple[bls.Signature, ...], _PER_COMMITTEE]
     bitmaps: Annotated[tuple[Bitmap, ...], _PER_COMMITTEE]
+    # One per committee, or only their sum if `worker_signatures` is one.
     aggregates: Annotated[tuple[bls.Signature, ...], _PER_COMMITTEE]
     # A bitmap of the invite indices that the gateway excluded from the draw.
     excluded: Annotated[bytes, Meta(max_length=MAX_REFERENCE_SIZE // 8)] = b""
 
     def __post_init__(self) -> None:
-        if len(self.bitmaps) != len(self.aggregates) or len(self.bitmaps) not in (1, 2, 3, 6):
-            raise ValueError("bitmaps and aggregates must both have 1, 2, 3 or 6 members")
+        aggregate_count = 1 if self.is_summed() else len(self.bitmaps)
+        if len(self.aggregates) != aggregate_count or len(self.bitmaps) not in (1, 2, 3, 6):
+            raise ValueError(
+                "bitmaps must have 1, 2, 3 or 6 members, and aggregates as many, "
+                "or one if worker_signatures has one"
+            )
+        if 1 < len(self.worker_signatures) < SEGMENT_COUNT:
+            raise ValueError(f"worker_signatures must have 1 or {SEGMENT_COUNT} members")
+
+    def is_summed(self) -> bool:
+        """Sums are unique, so nobody can exchange their terms, and they are faster to decode."""
+        return len(self.worker_signatures) == 1
 
     def get_span(self) -> int:
         return SEGMENT_COUNT // len(self.bitmaps)
@@ -115,6 +132,12 @@ class Evidence(Record, frozen=True, kw_only=True, omit_defaults=True):
             input_root == self.roots[index] and output_root != self.roots[index + 1]
             for index, (input_root, output_root) in transitions
         )
+
+
+class Version3Evidence(Evidence, frozen=True, kw_only=True):
+    """Decodes exactly the evidence that the release of rules version 3 decodes."""
+
+    worker_signatures: Annotated[tuple[bls.Signature, ...], _PER_SEGMENT]
 
 
 @lru_cache(maxsize=64)
@@ -160,7 +183,7 @@ def resolve_statements(
     for segments, bitmap, aggregate in zip(
         epoch.policy.list_committee_segments(model_id),
         evidence.bitmaps,
-        evidence.aggregates,
+        _pad_signatures(evidence.aggregates, len(evidence.bitmaps)),
         strict=True,
     ):
         signer_keys = _resolve_signers(eligible, draw, segments.start, bitmap)
@@ -173,13 +196,19 @@ def resolve_workers(
     evidence: Evidence, network_id: bytes, epoch: Epoch
 ) -> tuple[bls.Statement, ...]:
     workers: list[bls.Statement] = []
+    signatures = _pad_signatures(evidence.worker_signatures, SEGMENT_COUNT)
     for segment_index, worker_index in enumerate(evidence.workers):
         worker_keys = epoch.keys_by_index[worker_index : worker_index + 1]
         if not any(worker_keys):
             raise VerificationError(f"{worker_index=} of {segment_index=} is outside the roster")
         claim = evidence.get_execution(segment_index).compute_message(network_id, None)
-        workers.append((worker_keys, claim, evidence.worker_signatures[segment_index]))
+        workers.append((worker_keys, claim, signatures[segment_index]))
     return tuple(workers)
+
+
+def _pad_signatures(signatures: tuple[bytes, ...], statement_count: int) -> tuple[bytes, ...]:
+    """The first statement gets a sum, so the statements then verify only together."""
+    return signatures + (bls.ZERO_SIGNATURE,) * (statement_count - len(signatures))
 
 
 def _resolve_signers(

@@ -33,6 +33,8 @@ MAX_INPUT_SIZE_BYTES: Final = 4 + MAX_QUERY_SIZE_BYTES + MAX_TEXT_SIZE_BYTES
 
 # Requests per task, `Accept` entry and `Settle` entry.
 MAX_BATCH_SIZE: Final = 256
+# Requests per `Certify` entry. Several `Bind` entries then precede it.
+MAX_CERTIFIED_BATCH_SIZE: Final = 1024
 # Text per task and per `Accept` entry: the size of MAX_BATCH_SIZE activations.
 MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024
 # Outputs per `Settle` entry, which is one record of the log. The spans of any one text fit.
@@ -46,6 +48,13 @@ MAX_RECORD_BYTES_PER_GATEWAY: Final = 32 * 1024 * 1024
 MIN_SHARED_RECORD_SIZE_BYTES: Final = 4096
 # A larger `PutRecord` does not decode.
 MAX_SHARED_RECORD_SIZE_BYTES: Final = 512 * 1024
+# Replicas hold this many voided keys, each for at most VOID_LIFETIME_MS. Beyond either, the oldest
+# are dropped, and a `Bind` with a request that was admitted before them is invalid.
+MAX_VOIDED_KEY_COUNT: Final = 2**16
+VOID_LIFETIME_MS: Final = 2 * MAX_DEADLINE_MS
+# `Accept` and `Settle` stay valid for this long after the start of version 4, so that the batches
+# in flight at an upgrade finish.
+UPGRADE_GRACE_MS: Final = SETTLE_WINDOW_MS
 
 # A policy that exceeds one of these does not decode.
 MAX_SIGNER_COUNT: Final = 15

@@ -3,6 +3,7 @@
 An erased item is replaced by its digest, so the rest still matches the entry's `items_hash`.
 """
 
+from collections.abc import Iterator
 from hashlib import sha256
 from typing import Annotated, Final
 
@@ -10,16 +11,16 @@ import msgspec
 from msgspec import Meta, Struct
 
 from venire.protocol.encoding import HASH_SIZE_BYTES, hash_fields
-from venire.protocol.limits import MAX_BATCH_SIZE
+from venire.protocol.limits import MAX_CERTIFIED_BATCH_SIZE
 
 _FORMAT_PREFIX: Final = b"\x02"
 
 
 class ItemizedPayload(Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
     preamble: bytes  # Kept until every item is erased.
-    items: Annotated[list[bytes], Meta(max_length=MAX_BATCH_SIZE)]
+    items: Annotated[list[bytes], Meta(max_length=MAX_CERTIFIED_BATCH_SIZE)]
     # Little-endian. A set bit marks an item that holds only its digest.
-    erased_bitmap: Annotated[bytes, Meta(max_length=MAX_BATCH_SIZE // 8)] = b""
+    erased_bitmap: Annotated[bytes, Meta(max_length=MAX_CERTIFIED_BATCH_SIZE // 8)] = b""
 
     @property
     def erased_mask(self) -> int:
@@ -59,6 +60,13 @@ def decode_mask(bitmap: bytes) -> int:
     return int.from_bytes(bitmap, "little")
 
 
+def iterate_indices(mask: int) -> Iterator[int]:
+    """Yield the indices of the set bits of a nonnegative `mask`, in ascending order."""
+    while mask:
+        yield (mask & -mask).bit_length() - 1
+        mask &= mask - 1
+
+
 def decode_itemized_payload(payload: bytes) -> ItemizedPayload | None:
     """Return None for any other bytes, such as the single ciphertext of rules version 1."""
     if not payload.startswith(_FORMAT_PREFIX):
@@ -75,8 +83,11 @@ def hash_items(payload: bytes) -> bytes:
     return itemized.compute_items_hash() if itemized else b""
 
 
-def is_complete_payload(payload: bytes, items_hash: bytes) -> bool:
+def is_complete_payload(payload: bytes, items_hash: bytes, *, max_item_count: int) -> bool:
     itemized = decode_itemized_payload(payload)
     return bool(
-        itemized and not itemized.erased_bitmap and itemized.compute_items_hash() == items_hash
+        itemized
+        and len(itemized.items) <= max_item_count
+        and not itemized.erased_bitmap
+        and itemized.compute_items_hash() == items_hash
     )

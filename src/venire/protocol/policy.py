@@ -45,7 +45,9 @@ class ModelSettings(Record, frozen=True):
     segments_per_committee: Literal[1, 2, 3, 6] = 1
 
 
-class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
+class _BasePolicy(Record, frozen=True, kw_only=True, omit_defaults=True):
+    """The fields up to rules version 3."""
+
     # 0 at genesis. A change must carry the next number, so it cannot be replayed.
     sequence: Uint
     # The first model is the default.
@@ -121,6 +123,17 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
         return [range(start, start + span) for start in range(0, SEGMENT_COUNT, span)]
 
 
+class Policy(_BasePolicy, frozen=True, kw_only=True):
+    # From version 4, the log position of `pruned_round`, unless that was set earlier. A replica
+    # that started from a checkpoint may lack the round.
+    pruned_position: Uint = 0
+
+    def __post_init__(self) -> None:
+        _BasePolicy.__post_init__(self)
+        if self.rules_version < 4 and self.pruned_position:
+            raise ValueError("pruned_position requires rules_version 4")
+
+
 class Version3ModelManifest(ModelManifest, frozen=True):
     profile: Version3ModelProfile | None = None  # type: ignore[assignment]
 
@@ -129,7 +142,7 @@ class Version3ModelManifest(ModelManifest, frozen=True):
         return False
 
 
-class Version3Policy(Policy, frozen=True, kw_only=True):
+class Version3Policy(_BasePolicy, frozen=True, kw_only=True):
     """Decodes exactly the policies that the release of rules version 3 decodes."""
 
     models: Annotated[

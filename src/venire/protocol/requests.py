@@ -8,6 +8,7 @@ from venire.protocol.encoding import encode_tag, hash_fields
 from venire.protocol.merkle import MerkleTree
 
 TENANT_ID_SIZE_BYTES: Final = 16
+TENANT_TAG_SIZE_BYTES: Final = 8
 
 # Leaves are hashed about 500 times per request. All their fields but the last have a fixed
 # size, so they omit length prefixes.
@@ -73,6 +74,16 @@ def compute_certified_leaf(
 ) -> bytes:
     fields = request_key + input_commitment + evidence_hash + leaf_index.to_bytes(8)
     return sha256(_CERTIFIED_TAG + fields).digest()
+
+
+def compute_settled_leaf(*, evidence_hash: bytes, certified: bytes) -> bytes:
+    """From version 4, a batch's only outcome leaf. `certified` is the bitmap of its leaves."""
+    return hash_fields("settled", evidence_hash, certified)
+
+
+def compute_tenant_tag(*, tenant_key: bytes, payload_hash: bytes) -> bytes:
+    """Mark a tenant's requests in one `Bind`. Without `tenant_key`, nothing links two tags."""
+    return hash_fields("tenant-tag", tenant_key, payload_hash)[:TENANT_TAG_SIZE_BYTES]
 
 
 def compute_refused_leaf(*, request_key: bytes, input_commitment: bytes) -> bytes:

@@ -22,6 +22,7 @@ from venire.protocol.inputs import ModelInput
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import is_valid_path
 from venire.protocol.output import Output, build_output, check_output, encode_output
+from venire.protocol.payloads import decode_mask
 from venire.protocol.policy import DEFAULT_MODEL_ALIAS, Genesis, check_rules_version
 
 # The answers of a batch share their headers and evidence, which are verified once.
@@ -96,6 +97,11 @@ class Verifier:
             raise VerificationError(
                 f"malformed reply: the certificate has version={proof.version}, "
                 f"but its outcome header has rules_version={outcome.header.rules_version}"
+            )
+        if isinstance(proof, Certificate) and bool(proof.certified) != (proof.version >= 4):
+            raise VerificationError(
+                "malformed reply: a certificate has the field certified exactly from version 4, "
+                f"but this one has version={proof.version}"
             )
         self._verify_header_once(outcome.header, outcome.signature)
         request_key = requests.compute_request_key(proof.tenant_id, reply.request_id)
@@ -180,12 +186,19 @@ class Verifier:
         expected_output = build_output(manifest, output_data, model_input.text)
         is_version_1 = proof.version == 1 and output.confidence is None
         check_output(output, expected_output.to_version_1() if is_version_1 else expected_output)
-        leaf = requests.compute_certified_leaf(
-            request_key=request_key,
-            input_commitment=input_commitment,
-            evidence_hash=evidence_hash,
-            leaf_index=leaf_index,
-        )
+        if proof.version < 4:
+            leaf = requests.compute_certified_leaf(
+                request_key=request_key,
+                input_commitment=input_commitment,
+                evidence_hash=evidence_hash,
+                leaf_index=leaf_index,
+            )
+        elif decode_mask(proof.certified) >> leaf_index & 1:
+            leaf = requests.compute_settled_leaf(
+                evidence_hash=evidence_hash, certified=proof.certified
+            )
+        else:
+            raise VerificationError(f"the settlement has not certified {leaf_index=}")
         return leaf, expected_output
 
     def _verify_header(self, header: Header, signature: bytes) -> None:
@@ -213,15 +226,13 @@ class Verifier:
             )
         epoch = self._epochs.get_pinned_epoch(draw.header)
         statements = resolve_statements(evidence, draw, epoch)
-        if segment_indices := bls.find_invalid_statements(statements.workers):
-            raise VerificationError(
-                f"the worker signature does not match the worker for {segment_indices=}"
-            )
-        if segment_indices := bls.find_invalid_statements(statements.committees):
-            raise VerificationError(
-                "the aggregate signature does not match the committee bitmap "
-                f"for {segment_indices=}"
-            )
+        for group, error in (
+            (statements.workers, "the worker signature does not match the worker"),
+            (statements.committees, "the aggregate signature does not match the committee bitmap"),
+        ):
+            if segment_indices := bls.find_invalid_statements(group):
+                location = "some segment" if evidence.is_summed() else f"{segment_indices=}"
+                raise VerificationError(f"{error} for {location}")
         return VerifiedEvidence(
             epoch.manifests[evidence.model_id],
             epoch.policy.get_model_name(evidence.model_id),

@@ -46,7 +46,9 @@ async def fill_payload_gaps(ledger: Ledger, peers: PeerMesh) -> None:
             if ledger.header.rules_version > 1:
                 # The sender may have finished a scan of `venire.ledger.sweeps` before this replica.
                 pruned_position = ledger.get_pruned_position()
-                ledger.erasures.drop_unused_items(start, pruned_position=pruned_position)
+                ledger.erasures.drop_unused_items(
+                    start, round_number=round_number, pruned_position=pruned_position
+                )
             # Release 0.2.0 also recorded a gap for an empty payload.
             ledger.erasures.check_completeness(start, round_number=round_number)
             last_round = round_number + MAX_TRANSFER_ROUND_COUNT - 1

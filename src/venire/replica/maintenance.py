@@ -66,7 +66,7 @@ class StoreMaintenance:
         policy = ledger.epochs.get_epoch(self._get_signed_header().epoch).policy
         if policy.pruned_round > self._pruned_round:
             self._pruned_round = policy.pruned_round
-            stop = tables.rounds[policy.pruned_round].header.log_position + 1
+            stop = ledger.get_pruned_position(policy) + 1
             for table in (tables.payloads, tables.payload_gaps, tables.due_reseals):
                 self._store.delete_range(table.encode_key(0), table.encode_key(stop))
             ledger.erasures.needs_purge = True

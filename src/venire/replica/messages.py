@@ -9,7 +9,7 @@ from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, StoredRound
 from venire.log.interface import MAX_RECORD_SIZE_BYTES
 from venire.protocol import bls
 from venire.protocol.encoding import Hash, Uint
-from venire.protocol.entries import Settle
+from venire.protocol.entries import Certify, Settle
 from venire.protocol.header import Header
 from venire.protocol.messages import Message
 
@@ -71,7 +71,7 @@ class Share(Message, frozen=True):
 class Announcement(Message, frozen=True):
     """Tells a signer about an entry that a gateway is appending."""
 
-    entry: Settle
+    entry: Settle | Certify
 
 
 class FetchRounds(Message, frozen=True):

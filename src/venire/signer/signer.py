@@ -162,7 +162,7 @@ class Signer(Replica):
                 is_valid = await self._validate_entry(entry)
             if position <= self.ledger.position:
                 logged = self.ledger.tables.entries.get(position)
-                if logged is None or logged.entry not in (entry, restrict_entry(entry, 2)):
+                if logged is None or logged.entry not in (entry, restrict_entry(entry, 2, payload)):
                     raise LogContradictionError(self.ledger.header)
             elif completed := self.ledger.apply_entry(
                 LoggedEntry(position, entry, is_valid), payload

@@ -16,13 +16,15 @@ function sumKeys(hexKeys) {
   return sum;
 }
 
-/** Return whether a list of `{hexKeys, message, signature}` holds. */
+/** Return whether a list of `{hexKeys, message, signature}` holds. The first may have the sum. */
 export function verifyStatements(statements, domain = SIGNATURE_DOMAIN) {
   let keySums, signatures;
   try {
     // Both decoders reject non-canonical encodings and points outside the subgroup.
     keySums = statements.map(({ hexKeys }) => sumKeys(hexKeys));
-    signatures = statements.map(({ signature }) => G1.Point.fromBytes(signature));
+    signatures = statements.flatMap(({ signature }) =>
+      signature ? [G1.Point.fromBytes(signature)] : [],
+    );
   } catch {
     return false;
   }

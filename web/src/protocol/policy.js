@@ -59,6 +59,7 @@ const parsePolicyFields = createExtendedRecordParser(
     operator_key: createNullableParser(parseHash),
     sealed_secrets: createBytesParser(0, 64 * 1024),
     secret_generation: parseUint,
+    pruned_position: parseUint,
   },
   {
     rules_version: 1,
@@ -67,6 +68,7 @@ const parsePolicyFields = createExtendedRecordParser(
     operator_key: null,
     sealed_secrets: "",
     secret_generation: 0,
+    pruned_position: 0,
   },
   { max_commits_per_second: 5000, epoch_duration_ms: 2000, pruned_round: 0 },
 );
@@ -89,8 +91,8 @@ export function parsePolicy(value, path) {
   );
   checkStep(
     "format",
-    policy.rules_version > 3 || !policy.models.some(hasWindows),
-    `${path} has a model that requires rules_version 4`,
+    policy.rules_version > 3 || !(policy.pruned_position || policy.models.some(hasWindows)),
+    `${path} has a field or a model that requires rules_version 4`,
   );
   const modelKeys = policy.model_settings
     .flatMap(({ model_id, name }) => [bytesToHex(model_id), name])

@@ -18,6 +18,7 @@ import { parsePolicy } from "./policy.js";
 
 export const RULES_VERSION = 4;
 export const SEGMENT_COUNT = 6;
+const MAX_CERTIFIED_BATCH_SIZE = 1024;
 
 const parseSignature = createBytesParser(48);
 const parsePath = createArrayParser(parseHash, 0, 32);
@@ -78,7 +79,7 @@ const parseEvidenceFields = createExtendedRecordParser(
     model_id: parseHash,
     roots: createArrayParser(parseHash, SEGMENT_COUNT + 1, SEGMENT_COUNT + 1),
     workers: createArrayParser(parseUint, SEGMENT_COUNT, SEGMENT_COUNT),
-    worker_signatures: createArrayParser(parseSignature, SEGMENT_COUNT, SEGMENT_COUNT),
+    worker_signatures: createArrayParser(parseSignature, 1, SEGMENT_COUNT),
     bitmaps: createArrayParser(createBytesParser(1, 64), 1, SEGMENT_COUNT),
     aggregates: createArrayParser(parseSignature, 1, SEGMENT_COUNT),
     excluded: createBytesParser(0, MAX_REFERENCE_SIZE / 8),
@@ -89,10 +90,16 @@ const parseEvidenceFields = createExtendedRecordParser(
 function parseEvidence(value, path) {
   const evidence = parseEvidenceFields(value, path);
   const { length } = evidence.bitmaps;
+  const isSummed = evidence.worker_signatures.length === 1;
   checkStep(
     "format",
-    length === evidence.aggregates.length && SEGMENT_COUNT % length === 0,
-    `${path}.bitmaps and aggregates must both have 1, 2, 3 or 6 members`,
+    evidence.aggregates.length === (isSummed ? 1 : length) && SEGMENT_COUNT % length === 0,
+    `${path}.bitmaps must have 1, 2, 3 or 6 members, and aggregates as many or their sum`,
+  );
+  checkStep(
+    "format",
+    isSummed || evidence.worker_signatures.length === SEGMENT_COUNT,
+    `${path}.worker_signatures must have 1 or ${SEGMENT_COUNT} members`,
   );
   return evidence;
 }
@@ -107,14 +114,18 @@ const OUTCOME_FIELD_PARSERS = {
 
 const parseReceipt = createRecordParser(OUTCOME_FIELD_PARSERS);
 
-const parseCertificate = createRecordParser({
-  ...OUTCOME_FIELD_PARSERS,
-  draw: parseInclusion,
-  evidence: parseEvidence,
-  leaf_index: parseUint,
-  input_path: parsePath,
-  output_path: parsePath,
-});
+const parseCertificate = createRecordParser(
+  {
+    ...OUTCOME_FIELD_PARSERS,
+    draw: parseInclusion,
+    evidence: parseEvidence,
+    leaf_index: parseUint,
+    input_path: parsePath,
+    output_path: parsePath,
+    certified: createBytesParser(0, MAX_CERTIFIED_BATCH_SIZE / 8),
+  },
+  { certified: "" },
+);
 
 export const parseReply = createRecordParser(
   {

@@ -39,11 +39,16 @@ export class Verifier {
    */
   verifyReply({ request_id, status, text, query, truncate, output, certificate, reason }) {
     checkStep("certificate", certificate !== null, `the ${status} reply has no certificate`);
-    const { outcome, draw, evidence, salt, leaf_index } = certificate;
+    const { outcome, draw, evidence, salt, leaf_index, certified } = certificate;
     checkStep(
       "format",
       certificate.version === outcome.header.rules_version,
       `the certificate's version differs from rules_version=${outcome.header.rules_version}`,
+    );
+    checkStep(
+      "format",
+      certificate.type === "refusal" || certified.length > 0 === certificate.version >= 4,
+      "a certificate has the field certified exactly from version 4",
     );
     this.#verifyHeader(outcome, "outcome");
     const requestKey = hashFields("request", [certificate.tenant_id, request_id]);
@@ -100,11 +105,15 @@ export class Verifier {
     const completeOutput = buildOutput(batch.manifest, outputBytes, text);
     checkOutput(output, completeOutput, certificate.version);
 
-    const outcomeLeaf = hashConcatenation("certified", [
-      ...binding,
-      evidenceHash,
-      encodeValue(leaf_index),
-    ]);
+    checkStep(
+      "outcome",
+      certificate.version < 4 || decodeBitmap(certified).includes(leaf_index),
+      `the settlement has not certified leaf_index=${leaf_index}`,
+    );
+    const outcomeLeaf =
+      certificate.version < 4
+        ? hashConcatenation("certified", [...binding, evidenceHash, encodeValue(leaf_index)])
+        : hashFields("settled", [evidenceHash, certified]);
     checkPath("outcome", outcomeLeaf, outcome, outcome.header.outcomes_root);
     return { batch, output: completeOutput };
   }

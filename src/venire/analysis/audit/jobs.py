@@ -16,7 +16,7 @@ from venire.ledger.rocks import RocksStore
 from venire.ledger.store import WriteBuffer
 from venire.ledger.validation import SignatureCheck
 from venire.protocol import bls
-from venire.protocol.entries import PublicRound, RedactedSettle, Settle
+from venire.protocol.entries import Certify, PublicRound, RedactedSettle, Settle
 from venire.protocol.epochs import EpochHistory, EpochRecord
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import resolve_statements
@@ -24,7 +24,9 @@ from venire.protocol.header import Header, SignedHeader
 
 # Beacon signatures share two pairings per job, and a job takes a few tenths of a second at most.
 _CHECKS_PER_JOB: Final = 128
-_SETTLEMENT_DECODER: Final = msgspec.msgpack.Decoder(tuple[Settle | RedactedSettle, Header])
+_SETTLEMENT_DECODER: Final = msgspec.msgpack.Decoder(
+    tuple[Settle | Certify | RedactedSettle, Header]
+)
 _ROUND_DECODER: Final = msgspec.msgpack.Decoder(PublicRound)
 
 

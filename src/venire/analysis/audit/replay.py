@@ -26,8 +26,8 @@ from venire.ledger.schema import Counters
 from venire.ledger.store import DeferredStore, WriteBuffer
 from venire.ledger.validation import (
     SignatureCheck,
+    can_settle,
     find_open_draw,
-    is_of_current_rules,
     list_signature_checks,
 )
 from venire.protocol import entries
@@ -192,7 +192,7 @@ class _Auditor:
         if (
             draw is None
             or self._ledger.tables.signatures[draw.round] != entry.randomness
-            or (isinstance(entry, entries.Settle) and not is_of_current_rules(self._ledger, entry))
+            or not can_settle(self._ledger, entry, draw)
         ):
             return None
         return [self._jobs.build_settlement_check(entry, draw)]

@@ -36,6 +36,7 @@ _ANSWER_OVERHEAD_BYTES: Final = 2048
 class _SettledBatch(NamedTuple):
     proof: BatchProof
     input_tree: MerkleTree
+    certified: bytes
 
 
 class _OutcomeRound(NamedTuple):
@@ -147,10 +148,12 @@ class AnswerReader:
     def _read_output(self, state: Outcome) -> CertifiedOutput | None:
         if state.settle_position is None:
             return None
-        batch = self._get_batch(state.settle_position)
+        batch = self._get_batch(state.settle_position, state.round)
         data, output_path = self._payloads.read_output(state)
         input_path = batch.input_tree.get_path(state.leaf_index)
-        return CertifiedOutput(data, batch.proof, state.leaf_index, input_path, output_path)
+        return CertifiedOutput(
+            data, batch.proof, state.leaf_index, input_path, output_path, batch.certified
+        )
 
     def _load_model_id(self, accept_position: int) -> bytes:
         entry = self._ledger.tables.entries[accept_position].entry
@@ -181,7 +184,7 @@ class AnswerReader:
             header, msgspec.json.encode(header), tables.signatures[round_number], tree
         )
 
-    def _load_batch(self, position: int) -> _SettledBatch:
+    def _load_batch(self, position: int, round_number: int) -> _SettledBatch:
         tables = self._ledger.tables
         entry, location = tables.entries[position].entry, tables.settled_commits[position]
         assert isinstance(entry, Settle)
@@ -201,4 +204,5 @@ class AnswerReader:
             build_input_tree(
                 request_keys=entry.request_keys, input_commitments=entry.input_commitments
             ),
+            self._ledger.outcomes.read_certified_bitmap(round_number, position),
         )

@@ -11,7 +11,7 @@ from venire.archive.follower import Follower
 from venire.feed.calls import LogKind, ReadLog
 from venire.feed.errors import UnavailableError
 from venire.protocol.api import EvictionProof, LogHead, Policies
-from venire.protocol.entries import Evict, redact_entry, redact_round
+from venire.protocol.entries import Evict, EvictProven, redact_entry, redact_round
 
 # A barrier costs the network a round, so anonymous callers share a few per second.
 _BARRIER_INTERVAL_S: Final = 0.2
@@ -72,7 +72,9 @@ class PublicLog:
             return tables.epochs[number]
         eviction = tables.entries[tables.evictions[number]]
         assert isinstance(eviction.entry, Evict)
-        settlement = redact_entry(tables.entries[eviction.entry.settle_position])
+        settlement = None
+        if not isinstance(eviction.entry, EvictProven):
+            settlement = redact_entry(tables.entries[eviction.entry.settle_position])
         round_number = self.find_round(eviction.position)
         return EvictionProof(
             index=number,

@@ -19,7 +19,8 @@ from venire.gateway.executor.request import Request
 from venire.protocol.entries import Commit, Entry, Settle
 from venire.protocol.header import SignedHeader
 from venire.protocol.merkle import MerkleTree
-from venire.protocol.requests import build_input_tree, compute_certified_leaf
+from venire.protocol.payloads import encode_mask
+from venire.protocol.requests import build_input_tree, compute_certified_leaf, compute_settled_leaf
 from venire.tenancy.keyring import Keyring, UnreadablePayloadError
 
 # More than the batches that a gateway has in flight. A forgotten one is read from the store.
@@ -145,18 +146,24 @@ class OwnAnswers:
         )
         header_json, evidence_hash = msgspec.json.encode(header), evidence.compute_hash()
         outcome_indices = {leaf: index for index, leaf in enumerate(tree.leaves)}
+        certified = settled_leaf = b""
+        if header.rules_version >= 4:
+            # The store returns the tree only if the entry has certified every leaf.
+            certified = encode_mask((1 << len(entry.request_keys)) - 1)
+            settled_leaf = compute_settled_leaf(evidence_hash=evidence_hash, certified=certified)
         for leaf_index, key in enumerate(entry.request_keys):
             if (submission := self._submissions.get(key)) is None:
                 continue
             caller, read, request = submission
-            leaf = compute_certified_leaf(
+            leaf = settled_leaf or compute_certified_leaf(
                 request_key=key,
                 input_commitment=request.input_commitment,
                 evidence_hash=evidence_hash,
                 leaf_index=leaf_index,
             )
             index = outcome_indices.get(leaf)
-            if index is None or request.model_id != evidence.model_id:
+            binding = entry.input_commitments[leaf_index], evidence.model_id
+            if index is None or binding != (request.input_commitment, request.model_id):
                 continue
             output = CertifiedOutput(
                 outputs.read_output(leaf_index),
@@ -164,6 +171,7 @@ class OwnAnswers:
                 leaf_index,
                 input_tree.get_path(leaf_index),
                 output_tree.get_path(leaf_index),
+                certified,
             )
             proof = OutcomeProof(
                 header.rules_version,

@@ -54,6 +54,7 @@ def build_reply(
             leaf_index=certified.leaf_index,
             input_path=certified.input_path,
             output_path=certified.output_path,
+            certified=certified.certified,
         ),
     )
 
