@@ -137,3 +137,22 @@ The signers are that many because the eligible set is near its floor. Batches ha
 ## Rejections beside idle nodes
 
 The question: do the rejections at 620,000 a minute remain when the load generators have machines of their own, and what fills the gateways' processes at that rate?
+
+Commit e193acb on 36 slower machines (the least CPU time of an answer is 8.0 ms, and the limit about 1,750,000 a minute). One run of 25 s each, with 20 to 55 cores stolen.
+
+| Layout | Offered a minute | Certified | Goodput | Node machines idle |
+| --- | --- | --- | --- | --- |
+| As above | 400,000; 620,000 | 86%; 67% | 349,000; 408,000 | 42% at 400,000 |
+| Generators on two machines of their own | 620,000; 800,000 | 60%; 53% | 383,000; 466,000 | 38% at 620,000 |
+| The same, with 718f967 | 620,000; 800,000 | 62%; 65% | Not reported | |
+| 16 gateways, each on a machine with nodes | 400,000; 550,000 | 86%; 64% | 348,000; 364,000 | 35% |
+| 10 gateways and 63 caches | 400,000; 550,000 | **8%; 24%** | 34,000; 136,000 | 34 to 40% |
+
+**My guess was wrong.** Separate generators change nothing, and 718f967 rejects as much on these machines. The reports show three other causes:
+
+- Every node machine cast the same number of votes, 189 to 197 a node, although a segment took 25 to 48 µs and the hosts took up to 33%. The slowest were 14 to 22% idle and set each check's tail, so the pool
+  ran at their rate. Only 18 honest members were excluded.
+- With 16 gateways, the median batch queued for 182 ms while 36% of the requests were rejected. So some gateways served their whole share, and others stayed at a small window.
+- A machine with two gateways sent over 3 Gbit/s, which filled 73% of its tunnel's core. Caches should relieve that, but 29% of their fetches missed.
+
+MiniLM at span 6, with 3 gateways and the nodes on 224 cores, collapsed at 30,000 a minute, a third of its limit of 88,000: 63% certified, 70 tasks per committee, and 480 honest members excluded.
