@@ -26,6 +26,7 @@ from venire.gateway.frontend import calls, connections, https, memory_budget, ro
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.server import open_api_sockets
+from venire.gateway.frontend.throttle import Throttle
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.protocol.api import parse_tenant_id
 from venire.runtime import cancel_tasks
@@ -65,7 +66,7 @@ class LimitedServer:
             Tenant("tenant", parse_tenant_id(key), [ApiKeyRecord("", hash_api_key(key), None)])
             for key in self.api_keys
         )
-        backend = SimpleNamespace(authenticator=Authenticator(tenants))
+        backend = SimpleNamespace(authenticator=Authenticator(tenants), throttle=Throttle())
         backend.authenticator.lease_end_ms = math.inf
         self.http_server = server = connections.HttpServer(
             router.Router(routes, backend, ResponseCounts(1).get_counter(0))

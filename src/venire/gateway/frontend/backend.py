@@ -14,6 +14,7 @@ from venire.feed.proofs import RepeatedProofs
 from venire.gateway.children import Ping, ProcessConnection
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.models import ModelCatalog
+from venire.gateway.frontend.throttle import Throttle
 from venire.transport.batching import BatchSender
 
 # Each message wakes the main process, so the calls within this time after one share the next.
@@ -80,6 +81,7 @@ class Backend(ProcessConnection[_Incoming]):
     def __init__(self) -> None:
         super().__init__()
         self.settings_event = asyncio.Event()
+        self.throttle = Throttle()
         self._call_ids = count()
         self._mailboxes: dict[int, Mailbox] = {}
         self._sender = BatchSender(self)

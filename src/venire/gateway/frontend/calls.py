@@ -7,8 +7,10 @@ from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import RawRequestMessage
 
 from venire.cpu_budget import CpuBudget
+from venire.feed.calls import Failure
 from venire.gateway.frontend import compression
 from venire.gateway.frontend.memory_budget import Reservation
 from venire.protocol.api import InvalidRequestError
@@ -60,6 +62,8 @@ class Route(NamedTuple):
     statuses: tuple[int, ...] = (200,)
     # Whether the response of a public route depends on the caller's API key, if there is one.
     uses_api_key: bool = False
+    # Takes a complete request's body, and returns its 429 if that is known without the handler.
+    find_rejection: Callable[[Tenant, RawRequestMessage, bytes], Failure | None] | None = None
 
 
 def create_probe_route(

@@ -9,8 +9,8 @@ from functools import partial
 from typing import Any, Final, cast
 
 from aiohttp import web
-from aiohttp.http import RawRequestMessage
-from aiohttp.streams import EMPTY_PAYLOAD
+from aiohttp.http import HttpVersion11, RawRequestMessage
+from aiohttp.streams import EMPTY_PAYLOAD, StreamReader
 from aiohttp.web_protocol import ERROR, _ErrInfo
 
 from venire.gateway.frontend.connection_budget import ConnectionBudget
@@ -139,14 +139,20 @@ class _Connection(web.RequestHandler):
 
     def data_received(self, data: bytes) -> None:
         """aiohttp also calls this, with no data, after a handler has read from a body."""
+        # The idle task that starts handlers is woken only for a request that needs one.
+        waiter, self._waiter = self._waiter, None
         try:
             super().data_received(data)
         except (ValueError, IndexError) as error:
             # aiohttp's parser does not translate the errors of an invalid absolute target.
             self._messages.append((_ErrInfo(400, error, ""), EMPTY_PAYLOAD))
-            if self._waiter and not self._waiter.done():
-                self._waiter.set_result(None)
+        finally:
+            self._waiter = waiter
         self._input_size_bytes += len(data)
+        if self._messages and waiter and not waiter.done():
+            if self._router.throttle.flows and self._reject_request():
+                return
+            waiter.set_result(None)
         message = self._messages[0][0] if self._messages and not self._tenant_id else None
         # A burst of first requests could exceed the anonymous budget before any handler runs.
         if isinstance(message, RawRequestMessage) and "Authorization" in message.headers:
@@ -158,10 +164,8 @@ class _Connection(web.RequestHandler):
     async def serve_request(self, request: web.BaseRequest) -> web.StreamResponse:
         if request._message is ERROR:
             return self.handle_error(request, 400)
-        self._input_size_bytes -= self._content.total_bytes
-        self._content, self.idle_time_s = request.content, math.inf
-        if not self._messages:
-            self._input_offsets.append(self._input_size_bytes - self._content.total_bytes)
+        self._start_request(request.content)
+        self.idle_time_s = math.inf
         try:
             response = await self._router.handle_request(request, self._update_caller)
             body = response.body if isinstance(response, web.Response) else None
@@ -170,6 +174,39 @@ class _Connection(web.RequestHandler):
         finally:
             self._has_reservation, self.idle_time_s = False, self._loop.time()
             self._update_budget()
+
+    def _reject_request(self) -> bool:
+        """Answer the only queued request with 429 if it needs no handler, which costs far more."""
+        (message, content), transport = self._messages[0], self.transport
+        if (
+            len(self._messages) > 1
+            or not isinstance(message, RawRequestMessage)
+            or message.version != HttpVersion11
+            or message.should_close
+            or self._upgraded
+            or self._reading_paused
+            or not content.is_eof()
+            or not content.total_bytes
+            or transport is None
+            or transport.get_write_buffer_size()
+            or not (rejection := self._router.reject_early(message, b"".join(content._buffer)))
+        ):
+            return False
+        assert self._parser is not None
+        self._messages.clear()
+        self._parser.message_consumed()
+        self._start_request(content)
+        tenant_id, response = rejection
+        transport.write(response)
+        self.idle_time_s = self._loop.time()
+        self._update_caller(tenant_id, False)
+        return True
+
+    def _start_request(self, content: StreamReader) -> None:
+        self._input_size_bytes -= self._content.total_bytes
+        self._content = content
+        if not self._messages:
+            self._input_offsets.append(self._input_size_bytes - content.total_bytes)
 
     def _update_caller(self, tenant_id: bytes, has_reservation: bool) -> None:
         if tenant_id:

@@ -7,8 +7,10 @@ from urllib.parse import parse_qs, unquote
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import RawRequestMessage
 
 from venire.errors import VenireError
+from venire.feed.calls import Failure
 from venire.gateway.frontend import calls
 from venire.gateway.frontend.calls import Call, Route
 from venire.gateway.frontend.problems import build_problem, get_error_status
@@ -18,6 +20,7 @@ from venire.protocol import api
 from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.limits import MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
+from venire.tenancy.tenants import Tenant
 
 # A JSON escape takes up to 6 bytes for each byte of text.
 MAX_SUBMISSION_SIZE_BYTES: Final = 6 * MAX_TEXT_SIZE_BYTES + 4096
@@ -44,6 +47,7 @@ class InferenceRoutes:
                 max_body_size_bytes=MAX_SUBMISSION_SIZE_BYTES,
                 response_type=Reply,
                 statuses=(200, 202),
+                find_rejection=self._find_rejection,
             ),
             Route(
                 "GET",
@@ -74,9 +78,21 @@ class InferenceRoutes:
             ),
         ]
 
+    def _find_rejection(
+        self, tenant: Tenant, message: RawRequestMessage, body: bytes
+    ) -> Failure | None:
+        """Return the 429 of a valid submission whose flow is throttled."""
+        try:
+            submission = calls.decode_body(_SUBMISSION_DECODER, body)
+            submission.check_limits()
+        except InvalidRequestError:
+            return None
+        wait_ms = _parse_wait_preference(message)
+        return self._requests.find_rejection(tenant, submission, wait_ms=wait_ms)
+
     async def _submit_request(self, call: Call) -> web.Response:
         submission = calls.decode_body(_SUBMISSION_DECODER, call.body)
-        wait_ms = _parse_wait_preference(call)
+        wait_ms = _parse_wait_preference(call.request)
         reply = await self._requests.submit_request(call.tenant, submission, wait_ms=wait_ms)
         return _build_reply_response(reply)
 
@@ -120,7 +136,7 @@ class InferenceRoutes:
         chunks = self._requests.submit_requests(
             call.tenant,
             submissions,
-            wait_ms=_parse_wait_preference(call),
+            wait_ms=_parse_wait_preference(call.request),
             is_bulk=True,
             is_atomic=False,
         )
@@ -146,8 +162,8 @@ def _parse_request_id(call: Call) -> str:
     return request_id
 
 
-def _parse_wait_preference(call: Call) -> int | None:
-    preferences = ",".join(call.request.headers.getall("Prefer", ()))
+def _parse_wait_preference(request: web.BaseRequest | RawRequestMessage) -> int | None:
+    preferences = ",".join(request.headers.getall("Prefer", ()))
     return 0 if "respond-async" in preferences.lower() else None
 
 

@@ -1,5 +1,8 @@
 """Maps errors to RFC 9457 responses."""
 
+import time
+from email.utils import formatdate
+from functools import lru_cache
 from http import HTTPStatus
 from typing import Final
 
@@ -58,3 +61,23 @@ def build_error_response(error: VenireError, path: str = "") -> web.Response:
         headers = error.headers or headers
     body = msgspec.json.encode(problem) + b"\n"
     return web.Response(status=status, body=body, headers=headers, content_type=_PROBLEM_TYPE)
+
+
+def encode_rejection(detail: str, retry_after_s: int) -> bytes:
+    """Return the 429 of `build_error_response` as HTTP/1.1, for a connection that stays open."""
+    return _encode_rejection(detail, retry_after_s, int(time.time()))
+
+
+@lru_cache(64)
+def _encode_rejection(detail: str, retry_after_s: int, time_s: int) -> bytes:
+    response = build_error_response(errors.OverloadedError(detail, retry_after_s))
+    body = response.body
+    assert isinstance(body, bytes)
+    headers = {
+        **response.headers,
+        "Content-Length": len(body),
+        "Date": formatdate(time_s, usegmt=True),
+    }
+    lines = [f"HTTP/1.1 {response.status} {response.reason}"]
+    lines += [f"{name}: {value}" for name, value in headers.items()]
+    return "\r\n".join([*lines, "", ""]).encode() + body

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from typing import Final, TypeAlias
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
+from aiohttp.http import HttpProcessingError, RawRequestMessage
 
 from venire.cpu_budget import CpuBudget
 from venire.errors import VenireError
@@ -17,6 +17,7 @@ from venire.gateway.frontend.memory_budget import MemoryBudget, Reservation
 from venire.gateway.frontend.problems import (
     HttpError,
     build_error_response,
+    encode_rejection,
 )
 from venire.gateway.monitoring.response_counts import ResponseCounter
 
@@ -35,6 +36,7 @@ class Router:
     def __init__(
         self, routes: Iterable[Route], backend: Backend, response_counter: ResponseCounter
     ) -> None:
+        self.throttle = backend.throttle
         self._backend = backend
         self._response_counter = response_counter
         self._cpu_budgets: defaultdict[bytes, CpuBudget] = defaultdict(CpuBudget)
@@ -72,6 +74,18 @@ class Router:
             response = build_error_response(error.with_traceback(None), path)
         self._response_counter.add_response(response.status, is_tenant_call=is_tenant_call)
         return response
+
+    def reject_early(self, message: RawRequestMessage, body: bytes) -> tuple[bytes, bytes] | None:
+        """Return the tenant ID and the encoded 429 of a request that needs no handler."""
+        route = self._static_routes.get(message.path, {}).get(message.method)
+        if route is None or route.find_rejection is None or len(body) > route.max_body_size_bytes:
+            return None
+        authorization = message.headers.get("Authorization", "")
+        tenant, _, error = self._backend.authenticator.identify_caller(authorization)
+        if error or not (failure := route.find_rejection(tenant, message, body)):
+            return None
+        self._response_counter.add_response(failure.http_status, is_tenant_call=True)
+        return tenant.tenant_id, encode_rejection(failure.detail, failure.retry_after_s)
 
     def identify_tenant(self, authorization: str) -> bytes:
         """Return an empty tenant ID unless `authorization` has a valid API key."""
