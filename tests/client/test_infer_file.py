@@ -196,4 +196,25 @@ def test_workers_give_the_same_output(run_infer, shared_cluster, tmp_path, monke
         assert run_infer("--file", "in.jsonl", "--output", "out.jsonl").exit_code == 0
         replies = read_replies(tmp_path / "out.jsonl")
         assert [{"text": reply["text"], **reply["fields"]} for reply in replies] == records
-    assert task_types == {"SubmitRecords", "CheckSavedReplies"}
+    assert task_types == {"CheckRecords", "SubmitRecords", "CheckSavedReplies"}
+
+
+@pytest.mark.parametrize(
+    ("bad_line", "expected_message"),
+    [
+        (b"{", "line 1001: JSON is malformed"),
+        (b'{"text": "\xff"}', "line 1001 is not UTF-8"),
+        (b'{"text": "a", "request_id": "%b"}' % (b"a" * 300), "record 501: request_id"),
+        (b'{"text": "a", "request_id": "7"}', "record 501: an earlier record has request_id='7'"),
+    ],
+    ids=["syntax", "encoding", "limit", "conflict"],
+)
+def test_error_in_a_later_block_names_its_position_in_the_file(
+    run_infer, tmp_path, bad_line, expected_message
+):
+    lines = [b'{"text": "Clause.", "request_id": "%d"}\n\n' % index for index in range(500)]
+    (tmp_path / "in.jsonl").write_bytes(b"".join([*lines, bad_line + b"\n", *lines]))
+    result = run_infer("--file", "in.jsonl", "--output", "out.jsonl")
+    assert result.exit_code != 0
+    assert f"in.jsonl, {expected_message}" in result.output
+    assert not (tmp_path / "out.jsonl").exists()

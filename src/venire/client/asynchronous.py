@@ -256,16 +256,26 @@ class AsyncClient:
         It reads ahead of the replies. A request's error is raised in place of its reply.
         """
         options = BulkOptions(deadline_ms, model, max_resubmission_count)
-        runner: TaskRunner[EncodedResults] = self.create_runner(deadline_ms)
+        workers = self.create_workers()
+        runner: TaskRunner[EncodedResults] = self.create_runner(workers, deadline_ms)
         chunks = _drive_runner(runner, create_encoding_factory(texts, request_ids, options))
-        async with aclosing(chunks):
-            async for results in chunks:
-                for reply in results.iterate_replies():
-                    yield reply
+        try:
+            async with aclosing(chunks):
+                async for results in chunks:
+                    for reply in results.iterate_replies():
+                        yield reply
+        finally:
+            if workers:
+                await workers.close()
 
-    def create_runner(self, deadline_ms: int, item_count: int = 0) -> TaskRunner[Any]:
+    def create_workers(self) -> WorkerPool | None:
+        """For this package's jobs. No process starts before a task needs it."""
+        return WorkerPool(self.create_copy) if count_usable_cores() > 1 else None
+
+    def create_runner(
+        self, workers: WorkerPool | None, deadline_ms: int, item_count: int = 0
+    ) -> TaskRunner[Any]:
         """For this package's jobs. `item_count` is an estimate, or 0 if that is unknown."""
-        workers = WorkerPool(self.create_copy) if count_usable_cores() > 1 else None
         return TaskRunner(self, RequestWindow(deadline_s=deadline_ms / 1000), workers, item_count)
 
     async def submit_chunk(

@@ -3,9 +3,9 @@
 import asyncio
 import os
 import threading
-from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import CancelledError
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import wraps
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -19,6 +19,7 @@ from venire.client.asynchronous import (
 from venire.client.bulk import BulkOptions
 from venire.client.config import load_client_config
 from venire.client.tasks import TaskFactory
+from venire.client.workers import WorkerPool
 from venire.errors import VenireError
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
 from venire.protocol.certificate import Reply
@@ -101,20 +102,39 @@ class Client:
         """See `AsyncClient.iterate_replies`. The calling thread reads `texts`."""
         options = BulkOptions(deadline_ms, model, max_resubmission_count)
         create_task = create_encoding_factory(texts, request_ids, options)
-        with closing(self.run_tasks(create_task, deadline_ms=deadline_ms)) as chunks:
+        with (
+            self.open_workers() as workers,
+            closing(self.run_tasks(create_task, workers, deadline_ms=deadline_ms)) as chunks,
+        ):
             for results in chunks:
                 yield from results.iterate_replies()
 
+    @contextmanager
+    def open_workers(self) -> Iterator[WorkerPool | None]:
+        """For this package's jobs: yield the processes that their stages share."""
+        workers = self._client.create_workers()
+        try:
+            yield workers
+        finally:
+            if workers:
+                with suppress(ClientStateError):  # `close` has ended them.
+                    self._run_coroutine(workers.close())
+
     def run_tasks(
-        self, create_task: TaskFactory[Result], *, deadline_ms: int, item_count: int = 0
+        self,
+        create_task: TaskFactory[Result],
+        workers: WorkerPool | None,
+        *,
+        deadline_ms: int,
+        item_count: int = 0,
     ) -> Generator[Result, None, None]:
         """For this package's jobs: yield the result of each task, in order."""
-        runner = self._client.create_runner(deadline_ms, item_count)
+        runner = self._client.create_runner(workers, deadline_ms, item_count)
         try:
             for task in runner.iterate_steps(create_task):
                 yield from self._run_coroutine(runner.advance(task))
         finally:
-            with suppress(ClientStateError):  # `close` has ended the tasks and the workers.
+            with suppress(ClientStateError):  # `close` has ended the tasks.
                 self._run_coroutine(runner.aclose())
 
     def close(self) -> None:

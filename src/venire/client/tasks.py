@@ -118,8 +118,6 @@ class TaskRunner(Generic[Result]):
 
     async def aclose(self) -> None:
         await cancel_tasks(*(entry.future for entry in self._entries))
-        if self._workers:
-            await self._workers.close()
 
     async def _run_task(self, task: Task[Result], weight: int) -> tuple[Result, int]:
         loop = asyncio.get_running_loop()

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import Final, Self, TypeVar
+from typing import Final, Self, TextIO, TypeVar
 
 import msgspec
 
@@ -55,12 +55,22 @@ class Example(TextRecord):
 RecordT = TypeVar("RecordT", bound=TextRecord)
 
 
+def is_csv_path(path: Path) -> bool:
+    return path.suffix.lower() in (".csv", ".tsv")
+
+
+def open_records(path: Path) -> TextIO:
+    return path.open(encoding="utf-8-sig", errors="surrogateescape", newline="")
+
+
 def read_records(path: Path, record_type: type[RecordT]) -> Iterator[RecordT]:
     """Yield the records of a UTF-8 file: CSV if it is named .csv or .tsv, otherwise JSON Lines."""
-    parse_lines = _parse_csv if path.suffix.lower() in (".csv", ".tsv") else _parse_json_lines
     try:
-        with path.open(encoding="utf-8-sig", errors="surrogateescape", newline="") as file:
-            yield from parse_lines(_check_encoding(file), record_type)
+        with open_records(path) as file:
+            if is_csv_path(path):
+                yield from _parse_csv(_check_encoding(file), record_type)
+            else:
+                yield from parse_json_lines(file, record_type)
     except DatasetError as error:
         raise DatasetError(f"{path}, {error}") from error
 
@@ -113,8 +123,8 @@ def _check_label_spellings(examples: Sequence[Example]) -> None:
             )
 
 
-def _check_encoding(lines: Iterator[str]) -> Iterator[str]:
-    for line_number, line in enumerate(lines, start=1):
+def _check_encoding(lines: Iterable[str], first_line_number: int = 1) -> Iterator[str]:
+    for line_number, line in enumerate(lines, first_line_number):
         try:
             line.encode()
         except UnicodeEncodeError:
@@ -122,10 +132,14 @@ def _check_encoding(lines: Iterator[str]) -> Iterator[str]:
         yield line
 
 
-def _parse_json_lines(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[RecordT]:
+def parse_json_lines(
+    lines: Iterable[str], record_type: type[RecordT], first_line_number: int = 1
+) -> Iterator[RecordT]:
     # `json.dumps` and pandas write a missing number as NaN, which is not JSON.
     decoder = json.JSONDecoder(parse_float=Decimal, parse_constant=lambda _: None)
-    for line_number, line in enumerate(lines, start=1):
+    for line_number, line in enumerate(
+        _check_encoding(lines, first_line_number), first_line_number
+    ):
         if line.strip():
             try:
                 row = decoder.decode(line)

@@ -6,6 +6,7 @@ replies to them, so the output may have any order, and the input may have change
 
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import Final, Literal, NamedTuple, TypeAlias
 
@@ -56,6 +57,22 @@ def hash_value(value: bytes) -> bytes:
     return sha256(value).digest()[:_HASH_SIZE_BYTES] if value else b""
 
 
+@dataclass
+class RecordRows:
+    """The rows of a block of records, whose indices count from 0."""
+
+    records: list[tuple[int, bytes, bytes, bytes]] = field(default_factory=list)
+    aliases: list[tuple[bytes, bytes]] = field(default_factory=list)
+
+    def add_record(self, index: int, record: Record) -> None:
+        id_hash = hash_value(record.request_id.encode())
+        self.records.append(
+            (index, id_hash, hash_value(record.encode_input()), hash_value(record.fields))
+        )
+        for alias in list_aliases(record.request_id):
+            self.aliases.append((hash_value(alias.encode()), id_hash))
+
+
 class JobIndex:
     def __init__(self) -> None:
         # The file is unlinked, so a killed job leaves nothing behind.
@@ -71,17 +88,11 @@ class JobIndex:
             [(position, *row) for position, row in enumerate(rows, first_position)],
         )
 
-    def add_records(self, records: Iterable[tuple[int, Record]]) -> None:
-        rows, aliases = [], []
-        for index, record in records:
-            id_hash = hash_value(record.request_id.encode())
-            rows.append(
-                (index, id_hash, hash_value(record.encode_input()), hash_value(record.fields))
-            )
-            for alias in list_aliases(record.request_id):
-                aliases.append((hash_value(alias.encode()), id_hash))
-        self._database.executemany("INSERT INTO records VALUES (?, ?, ?, ?)", rows)
-        self._database.executemany("INSERT OR IGNORE INTO aliases VALUES (?, ?)", aliases)
+    def add_records(self, rows: RecordRows, first_index: int) -> None:
+        self._database.executemany(
+            f"INSERT INTO records VALUES (? + {first_index}, ?, ?, ?)", rows.records
+        )
+        self._database.executemany("INSERT OR IGNORE INTO aliases VALUES (?, ?)", rows.aliases)
 
     def find_conflicting_record(self) -> int | None:
         """Return the first record that repeats an ID with another text. It ends `add_records`."""

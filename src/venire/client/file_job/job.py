@@ -2,7 +2,7 @@
 
 import heapq
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from itertools import count, islice
@@ -16,11 +16,13 @@ from venire.client.errors import GatewayError
 from venire.client.file_job import request_ids
 from venire.client.file_job.index import JobIndex, Outcome
 from venire.client.file_job.output import ForeignOutputError, OutputFile
-from venire.client.file_job.records import InputOptions, RecordSpool, read_record_blocks
+from venire.client.file_job.reading import CheckSettings, open_input
+from venire.client.file_job.records import InputOptions, RecordSpool
 from venire.client.file_job.tasks import CheckSavedReplies, MissingRecord, SubmitRecords
 from venire.client.reply_files import replace_fields
 from venire.client.synchronous import Client
-from venire.client.tasks import take_items
+from venire.client.tasks import Result, TaskFactory, take_items
+from venire.client.workers import WorkerPool
 from venire.errors import VenireError
 from venire.files import (
     InvalidFileError,
@@ -77,7 +79,8 @@ def run_file_job(
         index = stack.enter_context(closing(JobIndex()))
         spool = stack.enter_context(closing(RecordSpool(directory)))
         options = BulkOptions(deadline_ms, model, DEFAULT_RESUBMISSION_COUNT)
-        job = _FileJob(client, output, index, spool, options, progress)
+        workers = stack.enter_context(client.open_workers())
+        job = _FileJob(client, workers, output, index, spool, options, progress)
         try:
             return job.run(input_path, input_options)
         except sqlite3.OperationalError as error:
@@ -89,6 +92,7 @@ def run_file_job(
 @dataclass
 class _FileJob:
     client: Client
+    workers: WorkerPool | None
     output: OutputFile
     index: JobIndex
     spool: RecordSpool
@@ -109,6 +113,18 @@ class _FileJob:
         prefix_path.unlink(missing_ok=True)
         return JobSummary(self.spool.record_count, self.index.count_outcomes(), first_error)
 
+    def _run_tasks(
+        self, create_task: TaskFactory[Result], item_count: int = 0
+    ) -> "closing[Generator[Result, None, None]]":
+        return closing(
+            self.client.run_tasks(
+                create_task,
+                self.workers,
+                deadline_ms=self.options.deadline_ms,
+                item_count=item_count,
+            )
+        )
+
     def _check_saved_replies(self) -> str | None:
         """Return the prefix of their generated IDs, and pin their model."""
         self.progress.start_stage("Verifying saved replies")
@@ -124,10 +140,7 @@ class _FileJob:
 
         id_prefix, model_ids, position = None, set[bytes](), 0
         item_count = self.output.estimate_reply_count()
-        blocks = self.client.run_tasks(
-            create_task, deadline_ms=self.options.deadline_ms, item_count=item_count
-        )
-        with closing(blocks):
+        with self._run_tasks(create_task, item_count) as blocks:
             for block in blocks:
                 self.index.add_replies(block.rows, position)
                 position += len(block.rows)
@@ -148,16 +161,19 @@ class _FileJob:
 
     def _read_input(self, input_path: Path, input_options: InputOptions, id_prefix: str) -> None:
         self.progress.start_stage("Reading records")
-        is_resumed = self.output.get_size_bytes() > 0
-        for block in read_record_blocks(input_path, input_options, id_prefix):
-            # Generated IDs cannot conflict.
-            self.index.add_records(
-                (index, record)
-                for index, record in enumerate(block, self.spool.record_count)
-                if is_resumed or not record.has_generated_id
-            )
-            self.spool.append_block(block)
-            self.progress.advance(len(block))
+        settings = CheckSettings(input_options, id_prefix, self.output.get_size_bytes() > 0)
+        with (
+            open_input(input_path, settings) as create_task,
+            self._run_tasks(create_task) as blocks,
+        ):
+            for block in blocks:
+                self.index.add_records(block.rows, self.spool.record_count)
+                self.spool.append_block(block.data, block.record_count)
+                self.progress.advance(block.record_count)
+                if block.error:
+                    is_parsed = not isinstance(block.error, DatasetError)
+                    prefix = f"record {self.spool.record_count + 1}: " * is_parsed
+                    raise DatasetError(f"{input_path}, {prefix}{block.error}")
         if not self.spool.record_count:
             raise DatasetError(f"{input_path} holds no record")
         if (index := self.index.find_conflicting_record()) is not None:
@@ -190,10 +206,7 @@ class _FileJob:
             return SubmitRecords(items, self.options) if items else None
 
         item_count = self.spool.record_count - done_count
-        blocks = self.client.run_tasks(
-            create_task, deadline_ms=self.options.deadline_ms, item_count=item_count
-        )
-        with closing(blocks):
+        with self._run_tasks(create_task, item_count) as blocks:
             for block in blocks:
                 self.index.place_new_replies(
                     (index, position, outcome)

@@ -13,13 +13,10 @@ import zstandard
 
 from venire.client.file_job.request_ids import generate_request_id
 from venire.client.reply_files import MAX_FIELDS_SIZE_BYTES
-from venire.client.tasks import take_items
-from venire.model.datasets import DatasetError, TextRecord, read_records
+from venire.model.datasets import TextRecord
 from venire.protocol.api import InvalidRequestError, Submission
 from venire.protocol.inputs import ModelInput
 
-_BLOCK_RECORD_COUNT: Final = 2_048
-_BLOCK_SIZE_BYTES: Final = 1024 * 1024
 _FIELDS_ENCODER: Final = msgspec.json.Encoder(decimal_format="number")
 _SURROGATE: Final = re.compile("[\ud800-\udfff]")
 
@@ -71,16 +68,6 @@ class Record(NamedTuple):
         return ModelInput(self.text, self.query, self.truncate).encode()
 
 
-def read_record_blocks(
-    input_path: Path, options: InputOptions, id_prefix: str
-) -> Iterator[list[Record]]:
-    records = _read_checked_records(input_path, options, id_prefix)
-    while block := take_items(
-        records, _BLOCK_RECORD_COUNT, Record.get_size_bytes, _BLOCK_SIZE_BYTES
-    ):
-        yield block
-
-
 class RecordSpool:
     """A compressed copy of the records, in a file without a name."""
 
@@ -92,10 +79,11 @@ class RecordSpool:
     def close(self) -> None:
         self._file.close()
 
-    def append_block(self, records: list[Record]) -> None:
-        pickle.dump(zstandard.compress(msgspec.msgpack.encode(records), level=1), self._file)
+    def append_block(self, data: bytes, record_count: int) -> None:
+        """`data` is a result of `encode_records`."""
+        pickle.dump(data, self._file)
         self._block_count += 1
-        self.record_count += len(records)
+        self.record_count += record_count
 
     def iterate_records(self) -> Iterator[Record]:
         """A later iteration ends this one."""
@@ -105,17 +93,11 @@ class RecordSpool:
             yield from msgspec.msgpack.decode(data, type=list[Record])
 
 
-def _read_checked_records(
-    input_path: Path, options: InputOptions, id_prefix: str
-) -> Iterator[Record]:
-    for number, record in enumerate(read_records(input_path, RequestRecord), start=1):
-        try:
-            yield _check_record(record, options, id_prefix)
-        except InvalidRequestError as error:
-            raise DatasetError(f"{input_path}, record {number}: {error}") from error
+def encode_records(records: list[Record]) -> bytes:
+    return zstandard.compress(msgspec.msgpack.encode(records), level=1)
 
 
-def _check_record(record: RequestRecord, options: InputOptions, id_prefix: str) -> Record:
+def check_record(record: RequestRecord, options: InputOptions, id_prefix: str) -> Record:
     text, fields, (query, query_field, truncate) = record.text, record.fields, options
     if len(fields) > MAX_FIELDS_SIZE_BYTES:
         raise InvalidRequestError(
