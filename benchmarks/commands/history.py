@@ -4,7 +4,7 @@ python -m benchmarks.commands.history DIR [--answers 1000000] [--batch-size 20] 
 
 The production ledger writes the stores. Every signature is valid and every reply verifies, but
 the logits are random. Log time and churn are those of 30,000 requests a minute under the standard
-fault mix. Request IDs are "0", "1" and so on. The replicas share their table files as hard links.
+fault mix. Request IDs are "0", "1" and so on. The replicas share their files as hard links.
 
 With `--strategy`, node processes replace the history's roster, for `venire bench --dir DIR`.
 """
@@ -22,6 +22,7 @@ import click
 from msgspec.structs import replace
 
 from benchmarks.audit import ANSWERS_PER_TICK, TICK_INTERVAL_MS
+from tests.support.disks import link_store, move_all_payloads
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.cluster.bench.texts import derive_text, generate_texts
@@ -280,9 +281,9 @@ def write_history(
             cluster.down()
         history.ledger.position = end_position - 1
         history.cut_round()
-        asyncio.run(store.purge_in_thread())
-        for output_directory in other_directories:
-            store.create_snapshot(output_directory)
+        asyncio.run(move_all_payloads(store))
+    for output_directory in other_directories:
+        link_store(first_directory, output_directory)
     return history, factory
 
 

@@ -28,3 +28,8 @@ def test_gateway_cpu_runs():
 
 def test_bulk_load_runs():
     assert "µs per answer" in run_benchmark("archive bulk --gateways 6 --nodes 5 --duration 1")
+
+
+def test_maintenance_runs(tmp_path):
+    for arguments in ("files {}/files --days 1", "bytes {}/bytes --answers 6000"):
+        assert "second backup" in run_benchmark("maintenance " + arguments.format(tmp_path))

@@ -7,7 +7,8 @@ import pytest
 
 from tests.support.disks import flip_byte
 from tests.support.waiting import wait_until
-from venire.ledger.rocks import CorruptStoreError, RocksStore, StoreError
+from venire.ledger.rocks import RocksStore
+from venire.ledger.store_errors import CorruptStoreError, StoreError
 
 PREFIXES = (b"e", b"o", b"y")
 MANIFEST_HEADER_SIZE_BYTES = 7

@@ -211,16 +211,18 @@ async def test_purge_removes_deleted_and_overwritten_payloads_from_every_file(tm
 
 
 async def test_purge_does_not_rewrite_the_files_between_an_old_and_a_new_payload(tmp_path):
+    """The payloads are still rows, as in a store of version 2."""
     marker = Random(0).randbytes(64)
     with closing(RocksStore(tmp_path)) as store:
         for index in range(8):
-            store.write({b"y%d" % index: marker * (index == 0) + bytes(10 * 2**20)})
-            await store.purge_in_thread()
+            store.write({b"y%d" % index: marker * (index == 4) + bytes(10 * 2**20)})
+            store._compact_payloads(b"y")
         paths = {path for path in tmp_path.glob("*.sst") if path.stat().st_size > 2**20}
-        store.write({b"y0": None, b"y9": b"new"})
+        store.write({b"y4": None, b"y9": b"new"})
         await store.purge_in_thread()
     assert marker not in read_all_files(tmp_path)
-    assert sum(not path.exists() for path in paths) == 1 < len(paths)
+    # The purge has also moved the first two.
+    assert sum(not path.exists() for path in paths) == 3 < len(paths)
 
 
 def test_erasure_of_a_future_position_has_no_effect_on_a_replica_that_catches_up():

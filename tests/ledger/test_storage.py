@@ -9,7 +9,8 @@ from tests.support.signed_log import create_log, is_valid_entry
 from tests.support.store import MemoryStore
 from venire.ledger import rocks
 from venire.ledger.ledger import ForeignStoreError, Ledger
-from venire.ledger.rocks import STORE_VERSION, RocksStore, StoreError
+from venire.ledger.rocks import STORE_VERSION, RocksStore
+from venire.ledger.store_errors import StoreError
 from venire.protocol.entries import LoggedEntry, decode_record
 from venire.protocol.policy import Genesis
 
@@ -57,16 +58,6 @@ def test_committed_log_gives_the_committed_rows_across_restarts_of_rocksdb(tmp_p
         )
         store.close()
     assert rows == fixture.rows
-
-
-def test_snapshot_is_independent_of_later_writes(tmp_path):
-    store = RocksStore(tmp_path / "store")
-    store.write({b"a1": b"old", b"a2": b"old", b"b": b"old"})
-    store.create_snapshot(tmp_path / "snapshot")
-    store.delete_range(b"a", b"b")
-    snapshot = RocksStore(tmp_path / "snapshot")
-    assert [key for key, _ in store.scan(b"a", b"c")] == [b"b"]
-    assert [key for key, _ in snapshot.scan(b"a", b"b")] == [b"a1", b"a2"]
 
 
 def test_store_of_a_later_version_is_refused(tmp_path, monkeypatch):

@@ -1,5 +1,6 @@
+import asyncio
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -20,6 +21,10 @@ DAMAGES = {
 }
 
 
+def back_up_closed_store(store_directory, output_directory):
+    return asyncio.run(write_backup(store_directory, output_directory, nullcontext))
+
+
 @pytest.fixture(scope="module")
 def release(tmp_path_factory):
     return extract_version_1(tmp_path_factory.mktemp("release"))
@@ -31,14 +36,14 @@ def config(release, tmp_path):
     return SimpleNamespace(name="a", genesis_path=genesis_path, data_directory=tmp_path / "data")
 
 
-@pytest.fixture(params=[1, 2])
+@pytest.fixture(params=[1, 3])
 def backup_directory(request, release, tmp_path):
     source = shutil.copytree(release / "gateway-backup", tmp_path / "source")
     if request.param == 1:
         return source
     with closing(RocksStore(source / "store")) as store:
-        store.create_snapshot(tmp_path / "snapshot")
-    write_backup(tmp_path / "snapshot", tmp_path / "backup")
+        asyncio.run(store.purge_in_thread())
+    back_up_closed_store(source / "store", tmp_path / "backup")
     return tmp_path / "backup"
 
 
@@ -47,7 +52,7 @@ def find_largest_file(directory, pattern):
 
 
 def test_intact_backup_is_independent_and_restores_every_outcome(config, backup_directory):
-    assert {path.stat().st_nlink for path in backup_directory.glob("store/*")} == {1}
+    assert {path.stat().st_nlink for path in backup_directory.rglob("*") if path.is_file()} == {1}
     last_round = restore_replica(config, backup_directory)
     genesis = decode_genesis(config.genesis_path.read_bytes())
     store, ledger = open_ledger(genesis, config.data_directory)
@@ -71,7 +76,7 @@ def test_corrupt_store_yields_no_backup(release, tmp_path):
     snapshot = shutil.copytree(release / "signer-backup/store", tmp_path / "snapshot")
     flip_byte(find_largest_file(snapshot, "*.sst"))
     with pytest.raises(BackupError, match="the replica's store is corrupt"):
-        write_backup(snapshot, tmp_path / "backup")
+        back_up_closed_store(snapshot, tmp_path / "backup")
     assert list(tmp_path.iterdir()) == [snapshot]
 
 

@@ -1,14 +1,15 @@
 """Failures of a store that leave its data intact."""
 
+import resource
 import shutil
 from contextlib import closing
-from random import Random
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from venire.ledger.rocks import DiskFullError, IncompletePurgeError, RocksStore, StoreError
+from venire.ledger.rocks import RocksStore
+from venire.ledger.store_errors import DiskFullError, IncompletePurgeError, StoreError
 from venire.replica import recovery
 from venire.replica.messages import Response, TakeSnapshot
 
@@ -21,24 +22,40 @@ def request_snapshot(cluster):
     return connection
 
 
-@pytest.mark.parametrize("failed_step", ["purge_in_thread", "create_snapshot"])
-def test_failed_snapshot_ends_only_the_backup(cluster, failed_step):
+def test_failed_snapshot_ends_only_the_backup(cluster):
     machine = cluster.machines["gateway-0"]
-    machine.store.create_snapshot = Mock()
-    setattr(machine.store, failed_step, Mock(side_effect=StoreError("failed")))
+    machine.store.purge_in_thread = Mock(side_effect=StoreError("failed"))
     connection = request_snapshot(cluster)
     assert (connection.is_open, connection.messages) == (False, [])
     assert machine.process.is_alive
 
 
-async def test_purge_fails_if_a_compaction_has_no_effect(tmp_path):
-    with closing(RocksStore(tmp_path)) as store:
-        for value in (Random(0).randbytes(64), b"other"):
-            await store.purge_in_thread()
-            store.write({b"y1": value})
-        with patch.object(store, "_get_family"), pytest.raises(IncompletePurgeError):
-            await store.purge_in_thread()
-        await store.purge_in_thread()
+def test_snapshot_delays_purges_for_a_bounded_time(cluster):
+    machine = cluster.machines["gateway-0"]
+    machine.store.purge_in_thread = purge = AsyncMock()
+    erasures = cluster.gateways[machine.process].follower.ledger.erasures
+    connection = request_snapshot(cluster)
+    erasures.needs_purge = True
+    purge.reset_mock()
+    cluster.loop.run_for(19)
+    assert not purge.called
+    cluster.loop.run_for(2)
+    assert purge.called and connection.is_open
+
+
+def test_purge_fails_if_a_compaction_has_no_effect(tmp_path):
+    """The limit on file sizes admits the flush, but not the compaction."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    with pytest.raises(StoreError, match="File too large"), closing(RocksStore(tmp_path)) as store:
+        store.write({b"y1": b"text", b"y2": bytes(9 * 2**20)})
+        store._compact_payloads(b"y")
+        store.write({b"y1": None})
+        resource.setrlimit(resource.RLIMIT_FSIZE, (8 * 2**20, limits[1]))
+        try:
+            with pytest.raises(IncompletePurgeError):
+                store._compact_payloads(b"y")
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 @pytest.mark.parametrize("has_backup", [False, True])

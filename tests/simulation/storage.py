@@ -58,6 +58,9 @@ class DiskStore(MemoryStore):
     async def purge_in_thread(self):
         await self.sync_in_thread()
 
+    async def move_payloads(self):
+        return False
+
     def verify_checksums(self):
         yield
 

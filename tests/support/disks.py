@@ -1,6 +1,10 @@
 """Damages and inspects the files of running processes."""
 
+import os
+import shutil
 from contextlib import suppress
+
+import psutil
 
 
 def flip_byte(path):
@@ -17,3 +21,23 @@ def read_all_files(directory):
             return b"".join(
                 [path.read_bytes() for path in directory.rglob("*") if not path.is_dir()]
             )
+
+
+def link_store(directory, output_directory):
+    """Copy a closed store. Its table and payload files become hard links."""
+
+    def copy_file(source, destination):
+        (os.link if source.endswith((".sst", ".payloads")) else shutil.copy2)(source, destination)
+
+    shutil.copytree(directory, output_directory, copy_function=copy_file)
+
+
+def read_written_size_bytes():
+    """Return what this process has passed to write calls so far."""
+    return psutil.Process().io_counters().write_chars
+
+
+async def move_all_payloads(store):
+    while await store.move_payloads():
+        pass
+    await store.purge_in_thread()

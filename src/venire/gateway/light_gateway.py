@@ -17,7 +17,7 @@ from venire.gateway.source.calls import RemoteCalls
 from venire.gateway.source.connections import SourceConnection, Sources
 from venire.gateway.source.registrar import RosterRegistrar
 from venire.gateway.source.rounds import RemoteStore
-from venire.ledger.rocks import StoreError
+from venire.ledger.store_errors import StoreError
 from venire.protocol.entries import Accept
 from venire.protocol.policy import decode_genesis
 from venire.replica import recovery

@@ -1,22 +1,19 @@
 """The on-disk key-value store."""
 
 import asyncio
-import errno
 import fcntl
 import os
 import random
 import re
 import shutil
 import tempfile
-from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
-from itertools import groupby
+from itertools import groupby, pairwise
 from operator import itemgetter
 from pathlib import Path
-from types import TracebackType
 from typing import Any, Final, cast
 
 from rocksdict import (
@@ -25,7 +22,6 @@ from rocksdict import (
     BlockBasedOptions,
     BottommostLevelCompaction,
     Cache,
-    Checkpoint,
     CompactOptions,
     DBCompressionType,
     DBRecoveryMode,
@@ -37,23 +33,31 @@ from rocksdict import (
     WriteBatch,
 )
 
-from venire.errors import VenireError
 from venire.files import create_directory, sync_directory
-from venire.ledger import continuity
+from venire.ledger import continuity, payload_table
+from venire.ledger.payload_table import KeyRange, PayloadTable
+from venire.ledger.purger import Purger, RowOperations
 from venire.ledger.store import OUTCOME_PREFIX, PAYLOAD_PREFIX, RowStager
+from venire.ledger.store_errors import (
+    CORRUPTION_MARKER_NAME,
+    CorruptStoreError,
+    ErrorTranslator,
+    IncompletePurgeError,
+    StoreError,
+)
+from venire.runtime import split_chunks
 
-STORE_VERSION: Final = 2
-# This file marks a store in which a checksum failed.
-CORRUPTION_MARKER_NAME: Final = "CORRUPT"
+STORE_VERSION: Final = 3
 
 _STAGING_DIRECTORY_NAME: Final = "staging"
 _STORE_FILE_PATTERN: Final = re.compile(
     r"\d{6,}\.(sst|log|dbtmp)|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|CURRENT|IDENTITY|LOCK"
     rf"|LOG(\.old\.\d+)?|rocksdict-config\.json|{_STAGING_DIRECTORY_NAME}"
+    rf"|{payload_table.DIRECTORY_NAME}"
 )
 _VERSION_KEY: Final = b"\x00version"
 _MIGRATION_KEY: Final = b"\x00migrating"
-_LAST_LEVEL: Final = 6
+_SCAN_CURSOR_KEY: Final = b"\x00scanned"
 _MEBIBYTE: Final = 1024 * 1024
 # Payloads have their own files so that erasing rewrites nothing else. Outcomes have theirs
 # because their random keys would make every compaction rewrite the sequential tables.
@@ -64,25 +68,14 @@ _DEFAULT_FAMILY_NAME: Final = "default"
 _MARKED_FAMILY_NAMES: Final = (_DEFAULT_FAMILY_NAME, _FAMILY_NAMES[OUTCOME_PREFIX])
 # Reading a row costs as much as reading this many bytes.
 _ROW_COST_BYTES: Final = 1024
-# A purge merges this many adjacent payload files, or more, if they fit this size together.
-_MIN_MERGED_FILE_COUNT: Final = 16
-_MAX_MERGED_SIZE_BYTES: Final = 16 * _MEBIBYTE
-
-
-class StoreError(VenireError):
-    """The store cannot be opened or written. The replica stops rather than acknowledge."""
-
-
-class CorruptStoreError(StoreError):
-    """A file of the store is missing, truncated or does not match its checksum."""
-
-
-class DiskFullError(StoreError):
-    """A write found no space. That of a background flush is reported only at the next call."""
-
-
-class IncompletePurgeError(StoreError):
-    """The files may still hold deleted payloads. The store remains usable."""
+_STEPS_PER_SCAN_CURSOR: Final = 16
+# The keys between two of these are in one family.
+_FAMILY_BOUNDS: Final = (
+    b"",
+    *(bytes([prefix[0] + offset]) for prefix in sorted(_FAMILY_NAMES) for offset in (0, 1)),
+    b"\xff",
+)
+_TABLES_PER_REPAIR: Final = 256
 
 
 @contextmanager
@@ -102,23 +95,34 @@ def lock_directory(directory: Path) -> Iterator[None]:
 
 def delete_store_files(directory: Path) -> None:
     """Other files in `directory` remain. The caller holds its lock."""
-    shutil.rmtree(directory / _STAGING_DIRECTORY_NAME, ignore_errors=True)
+    for name in (_STAGING_DIRECTORY_NAME, payload_table.DIRECTORY_NAME):
+        with suppress(FileNotFoundError):
+            shutil.rmtree(directory / name)
     (directory / CORRUPTION_MARKER_NAME).unlink(missing_ok=True)
-    with _ErrorTranslator(directory, is_read_only=True):
+    with ErrorTranslator(directory, is_read_only=True):
         Rdict.destroy(str(directory))
 
 
-def move_corrupt_store_files(directory: Path, destination: Path) -> None:
-    """Other files in `directory` remain. After an interruption, the rest still opens as corrupt."""
-    with lock_directory(directory):
-        (marker_path := directory / CORRUPTION_MARKER_NAME).touch()
-        sync_directory(directory)
-        for path in sorted(directory.iterdir()):
-            if _STORE_FILE_PATTERN.fullmatch(path.name):
-                path.rename(destination / path.name)
+def list_store_files(directory: Path) -> list[Path]:
+    return [
+        path for path in sorted(directory.iterdir()) if _STORE_FILE_PATTERN.fullmatch(path.name)
+    ]
+
+
+def move_store_files(source: Path, destination: Path, *, store_directory: Path) -> None:
+    """Move a store out of `store_directory`, or into it. Other files remain.
+
+    After an interruption, `store_directory` opens as corrupt.
+    """
+    with lock_directory(store_directory):
+        (marker_path := store_directory / CORRUPTION_MARKER_NAME).touch()
+        sync_directory(store_directory)
+        for path in list_store_files(source):
+            path.rename(destination / path.name)
         sync_directory(destination)
-        sync_directory(directory)
+        sync_directory(source)
         marker_path.unlink()
+        sync_directory(store_directory)
 
 
 def _build_options(family_name: str, cache: Cache) -> Options:
@@ -132,6 +136,10 @@ def _build_options(family_name: str, cache: Cache) -> Options:
     table_options.set_pin_l0_filter_and_index_blocks_in_cache(True)
     options = Options(raw_mode=True)
     options.set_compression_type(DBCompressionType.none())
+    # Each flush and compaction holds RocksDB's mutex for about 0.5 µs per file of its family, and
+    # reads wait for that mutex.
+    options.set_target_file_size_base(64 * _MEBIBYTE)
+    options.set_target_file_size_multiplier(2)
     if family_name == _FAMILY_NAMES[OUTCOME_PREFIX]:
         # Every new request looks up a key that is absent.
         table_options.set_bloom_filter(10, False)
@@ -142,15 +150,17 @@ def _build_options(family_name: str, cache: Cache) -> Options:
         options.set_compression_type(DBCompressionType.lz4())
         table_options.set_block_size(64 * 1024)
     else:
-        # With one level above the last, erasing a payload rewrites about one file.
+        # A store of version 2 holds all payloads here until they have moved. With one level above
+        # the last, and compactions of one file each, erasing one rewrites about one file.
         options.set_max_bytes_for_level_multiplier(1e6)
-        options.set_max_compaction_bytes(48 * _MEBIBYTE)
+        options.set_max_compaction_bytes(1)
+        options.set_target_file_size_base(16 * _MEBIBYTE)
+        options.set_target_file_size_multiplier(1)
     options.set_block_based_table_factory(table_options)
     # Replicas write the same data, so with equal sizes they would all compact at the same moment.
     options.set_write_buffer_size(random.randint(12 * _MEBIBYTE, 20 * _MEBIBYTE))
     options.set_max_write_buffer_number(4)
     options.set_max_bytes_for_level_base(64 * _MEBIBYTE)
-    options.set_target_file_size_base(16 * _MEBIBYTE)
     # Catch-up adds small files faster than they are compacted.
     options.set_level_zero_slowdown_writes_trigger(96)
     options.set_level_zero_stop_writes_trigger(128)
@@ -167,10 +177,17 @@ def _build_options(family_name: str, cache: Cache) -> Options:
     return options
 
 
+def _build_uncached_options() -> ReadOptions:
+    """Serving history to a peer must not evict the filters that new requests need."""
+    options = ReadOptions()
+    options.fill_cache(False)  # type: ignore[call-arg]
+    return options
+
+
 def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | None]) -> Path:
     staging_directory.mkdir(exist_ok=True)
     directory = Path(tempfile.mkdtemp(dir=staging_directory))
-    with ExitStack() as cleanup, _ErrorTranslator(directory, is_read_only=True):
+    with ExitStack() as cleanup, ErrorTranslator(directory, is_read_only=True):
         cleanup.callback(shutil.rmtree, directory, ignore_errors=True)
         for code, keys in groupby(sorted(rows), itemgetter(0)):
             # One file per table overlaps no stored file, so it needs no flush or compaction.
@@ -184,49 +201,33 @@ def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | Non
     return directory
 
 
-class _ErrorTranslator:
-    """A context manager that gives rocksdict's errors a type, and records corruption."""
+def _find_unverified_tables(paths: list[Path]) -> set[str]:
+    """Read every block of the table files, and return the names of those that need another check.
 
-    def __init__(self, directory: Path, *, is_read_only: bool) -> None:
-        self._directory = directory
-        self._is_read_only = is_read_only
-        self.corruption: CorruptStoreError | None = None
-
-    def __enter__(self) -> None:
-        pass
-
-    def __exit__(
-        self, error_type: object, error: BaseException | None, traceback: TracebackType | None
-    ) -> None:
-        if error_type is not Exception:
-            return
-        if not self._is_damage(str(error)):
-            raised_type = DiskFullError if os.strerror(errno.ENOSPC) in str(error) else StoreError
-            raise raised_type(f"the store in {self._directory} failed: {error}") from error
-        self.corruption = CorruptStoreError(f"the store in {self._directory} is corrupt: {error}")
-        if not self._is_read_only:
-            with suppress(OSError):
-                (self._directory / CORRUPTION_MARKER_NAME).write_text(str(error))
-        raise self.corruption from error
-
-    def _is_damage(self, message: str) -> bool:
-        """A missing file of the store is damage too, unlike other I/O errors."""
-        return "Corruption" in message or os.strerror(errno.ENOENT) in message
+    rocksdict cannot read a single file. But a repair reads each, and sets aside the damaged ones
+    and the ingested ones, which name no family. Both can be read by their range of keys.
+    """
+    names: set[str] = set()
+    for chunk in split_chunks(paths, _TABLES_PER_REPAIR):
+        with tempfile.TemporaryDirectory() as directory:
+            for path in chunk:
+                Path(directory, path.name).symlink_to(path.absolute())
+            Rdict.repair(directory, Options(raw_mode=True))
+            names.update(path.name for path in chunk if not Path(directory, path.name).exists())
+    return names
 
 
 class RocksStore:
     """The first byte of a key names its table. No call but `write` spans tables."""
 
     def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
-        """`is_read_only` opens a snapshot: it is not migrated, and no file may be truncated."""
-        self._errors = _ErrorTranslator(directory, is_read_only=is_read_only)
+        """`is_read_only` opens a backup: it is not migrated, and no WAL may be truncated."""
+        self._errors = ErrorTranslator(directory, is_read_only=is_read_only)
         self.stage_rows: RowStager = partial(
             _write_table_files, directory / _STAGING_DIRECTORY_NAME
         )
-        self._executor, self._sync_executor = ThreadPoolExecutor(2), ThreadPoolExecutor(1)
-        # Serving history to a peer must not evict the filters that new requests need.
-        self._scan_options = ReadOptions()
-        self._scan_options.fill_cache(False)  # type: ignore[call-arg]
+        self._executor, self._sync_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        self._directory = directory
         with ExitStack() as stack:
             # rocksdict writes its settings before RocksDB takes its own lock.
             stack.enter_context(lock_directory(directory))
@@ -243,11 +244,15 @@ class RocksStore:
                     f"the store in {directory} has {version=}, expected 1 to {STORE_VERSION}"
                 )
             self._progress = self._verify_continuity(directory)
-            if not is_read_only:
-                with self._errors:
+            with self._errors:
+                self._payloads = PayloadTable(directory, self._get_row, self._scan_rows)
+                if not is_read_only:
                     self._migrate(version)
-            elif len(self._database.live_files()) != len(list(directory.glob("*.sst"))):
-                raise CorruptStoreError(f"the MANIFEST in {directory} omits a table file")
+                    self._payloads.delete_unused_files()
+            get_row = partial(self._get_row, options=_build_uncached_options())
+            operations = RowOperations(get_row, self._write_rows, self.sync, self._compact_payloads)
+            self._purger = Purger(self._payloads, operations, self._errors)
+            stack.callback(self._purger.close)
             self._resources = stack.pop_all()
 
     def _open_database(self, directory: Path, *, is_read_only: bool) -> None:
@@ -282,10 +287,13 @@ class RocksStore:
             raise CorruptStoreError(f"the store in {directory} is corrupt: {error}") from error
 
     def _migrate(self, version: int) -> None:
-        """Version 1 has one column family. An interrupted migration resumes at the next start."""
+        """Version 1 has one column family. An interrupted migration resumes at the next start.
+
+        Version 2 has no payload files, and `move_payloads` creates them.
+        """
         if version < STORE_VERSION:
-            marker = b"" if version else None
-            self.write({_VERSION_KEY: STORE_VERSION.to_bytes(4), _MIGRATION_KEY: marker})
+            marker = {_MIGRATION_KEY: b""} if version == 1 else {}
+            self.write({_VERSION_KEY: STORE_VERSION.to_bytes(4), **marker})
         if self.get(_MIGRATION_KEY) is None:
             return
         for prefix in _FAMILY_NAMES:
@@ -307,38 +315,71 @@ class RocksStore:
         return self._families[_FAMILY_NAMES.get(key[:1], _DEFAULT_FAMILY_NAME)]
 
     def get(self, key: bytes) -> bytes | None:
+        if not key.startswith(PAYLOAD_PREFIX):
+            return self._get_row(key)
         with self._errors:
-            return cast("bytes | None", self._get_family(key).get(key))
+            return self._payloads.get(key)
+
+    def _get_row(self, key: bytes, options: ReadOptions | None = None) -> bytes | None:
+        with self._errors:
+            return cast("bytes | None", self._get_family(key).get(key, None, options))
 
     def get_many(self, keys: list[bytes]) -> list[bytes | None]:
+        if not keys or keys[0].startswith(PAYLOAD_PREFIX):
+            return list(map(self.get, keys))
         with self._errors:
-            values = self._get_family(keys[0]).get(cast("list[Any]", keys)) if keys else []
+            values = self._get_family(keys[0]).get(cast("list[Any]", keys))
         return cast("list[bytes | None]", values)
 
     def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
+        is_payload = start.startswith(PAYLOAD_PREFIX)
+        return (self._scan_payloads if is_payload else self._scan_rows)(start, stop)
+
+    def _scan_payloads(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
+        with self._errors:
+            yield from self._payloads.scan(start, stop)
+
+    def _scan_rows(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
         return self._scan_family(self._get_family(start), start, stop)
 
     def _scan_family(
         self, family: Rdict, start: bytes, stop: bytes
     ) -> Iterator[tuple[bytes, bytes]]:
+        options = _build_uncached_options()
+        # Without it, the iterator would pass every tombstone up to the next row.
+        options.set_iterate_upper_bound(stop)
         with self._errors:
-            iterator = family.iter(self._scan_options)
+            iterator = family.iter(options)
             try:
                 iterator.seek(start)
-                while iterator.valid() and (key := iterator.key()) < stop:
-                    yield key, iterator.value()
+                while iterator.valid():
+                    yield iterator.key(), iterator.value()
                     iterator.next()
                 iterator.status()
             finally:
                 del iterator  # In a traceback, it would keep the database open.
 
     def write(self, changes: Mapping[bytes, bytes | None]) -> None:
+        """An empty payload counts as deleted. No encoded row of a `Table` is empty."""
+        self._write_rows(changes, has_deletion_rows=True)
+
+    def _write_rows(
+        self,
+        changes: Mapping[bytes, bytes | None],
+        *,
+        has_deletion_rows: bool = False,
+        deleted_range: KeyRange | None = None,
+    ) -> None:
         batch, get_handle = WriteBatch(raw_mode=True), self._handles.get
+        if deleted_range:
+            batch.delete_range(*deleted_range, get_handle(deleted_range[0][0]))
         for key, value in changes.items():
-            if value is None:
-                batch.delete(key, get_handle(key[0]))
-            else:
+            if value is not None:
                 batch.put(key, value, get_handle(key[0]))
+            elif has_deletion_rows and key.startswith(PAYLOAD_PREFIX):
+                batch.put(key, payload_table.DELETION_ROW, get_handle(key[0]))
+            else:
+                batch.delete(key, get_handle(key[0]))
         for key, value in self._progress.build_marker_changes().items():
             for code in (key[0], OUTCOME_PREFIX[0]):
                 if value is None:
@@ -370,8 +411,11 @@ class RocksStore:
         shutil.rmtree(staged_rows)
 
     def delete_range(self, start: bytes, stop: bytes) -> None:
-        with self._errors:
-            self._get_family(start).delete_range(start, stop)
+        ranges = self._payloads.deleted_ranges
+        if start.startswith(PAYLOAD_PREFIX):
+            ranges = [*ranges, (start, stop)]
+        self._write_rows(self._payloads.encode_ranges(ranges), deleted_range=(start, stop))
+        self._payloads.deleted_ranges = ranges
 
     def sync(self) -> None:
         """Make every earlier write durable."""
@@ -383,68 +427,35 @@ class RocksStore:
         return asyncio.get_running_loop().run_in_executor(self._sync_executor, self.sync)
 
     async def sync_in_thread(self) -> None:
-        await self._run_in_thread(self.sync)
+        """Syncs, flushes and compactions release the GIL, so the event loop runs meanwhile."""
+        await asyncio.get_running_loop().run_in_executor(self._executor, self.sync)
+
+    async def move_payloads(self) -> bool:
+        """Move rows into the payload files. Return whether further ones may be waiting."""
+        return await self._purger.move_payloads()
 
     async def purge_in_thread(self) -> None:
-        """Remove every deleted or overwritten payload from the files, including the WAL."""
-        await self._run_in_thread(self._purge_payloads)
+        """Remove every deleted or overwritten payload from the files, including the WAL.
 
-    async def _run_in_thread(self, function: Callable[[], None]) -> None:
-        """Syncs, flushes and compactions release the GIL, so the event loop runs meanwhile."""
-        await asyncio.get_running_loop().run_in_executor(self._executor, function)
+        Until the next call of this or of `move_payloads`, the MANIFEST and the files that it names
+        are a consistent store without the WAL, and no payload file changes.
+        """
+        await self._purger.purge_payloads()
 
-    def _purge_payloads(self) -> None:
+    def _compact_payloads(self, moved_key: bytes) -> None:
+        """Every row before `moved_key` was moved. Each call here takes all files in turn."""
+        family, options = self._get_family(PAYLOAD_PREFIX), CompactOptions()
+        options.set_bottommost_level_compaction(BottommostLevelCompaction.force_optimized())
         with self._errors:
             self._flush_memtables()
-            # One call for all keys would rewrite every file between the oldest erased payload and
-            # the newest. Each pass moves files down, and splits them where the last level's end.
-            for level in range(_LAST_LEVEL):
-                self._compact_payload_level(level)
-            self._merge_payload_files()
-
-    def _merge_payload_files(self) -> None:
-        """Each purge adds a small file to the last level, which RocksDB never compacts by itself.
-
-        One merge per purge removes more files than that, and bounds the purge's duration.
-        """
-        files = [
-            file
-            for file in self._database.live_files()
-            if file["level"] == _LAST_LEVEL and file["start_key"].startswith(PAYLOAD_PREFIX)
-        ]
-        adjacent_files: deque[dict[str, Any]] = deque()
-        longest_run: list[dict[str, Any]] = []
-        size_bytes = 0
-        for file in sorted(files, key=itemgetter("start_key")):
-            adjacent_files.append(file)
-            size_bytes += file["size"]
-            while size_bytes > _MAX_MERGED_SIZE_BYTES:
-                size_bytes -= adjacent_files.popleft()["size"]
-            if len(adjacent_files) > len(longest_run):
-                longest_run = list(adjacent_files)
-        if len(longest_run) >= _MIN_MERGED_FILE_COUNT:
-            options = CompactOptions()
-            options.set_bottommost_level_compaction(BottommostLevelCompaction.force_optimized())
-            start_key, end_key = longest_run[0]["start_key"], longest_run[-1]["end_key"]
-            self._get_family(start_key).compact_range(start_key, end_key, options)
-
-    def _compact_payload_level(self, level: int) -> None:
-        """An automatic compaction can replace files meanwhile, so they are listed again."""
-        compacted_names: set[str] = set()
-        while start_keys := {
-            file["name"]: file["start_key"]
-            for file in self._database.live_files()
-            if file["level"] == level and file["start_key"].startswith(PAYLOAD_PREFIX)
-        }:
             # rocksdict's `compact_range` returns no status.
-            if names := compacted_names.intersection(start_keys):
-                raise IncompletePurgeError(
-                    f"the compaction of {min(names)} failed, so erased data may remain; "
-                    "the disk may be nearly full"
-                )
-            compacted_names.update(start_keys)
-            for key in start_keys.values():
-                self._get_family(key).compact_range(key, key)
+            error_count = self._database.property_int_value("rocksdb.background-errors")
+            # This begins with an atomic flush of all families.
+            family.compact_range(None, None)
+            # A file of tombstones that overlaps no other reaches the last level unchanged.
+            family.compact_range(PAYLOAD_PREFIX, moved_key, options)
+            if error_count != self._database.property_int_value("rocksdb.background-errors"):
+                raise IncompletePurgeError(cause="a compaction failed")
 
     def _flush_memtables(self) -> None:
         """RocksDB deletes a WAL file once every column family has flushed its writes."""
@@ -452,25 +463,54 @@ class RocksStore:
             family.flush()
 
     def verify_checksums(self) -> Iterator[None]:
-        """Read every block, and yield after about each millisecond with no file pinned."""
-        for family in self._families.values():
-            start: bytes | None = b""
-            while start is not None:
-                start = self._read_slice(family, start)
-                yield
+        """Read every block to the end of a pass, and yield after about each millisecond.
 
-    def _read_slice(self, family: Rdict, start: bytes) -> bytes | None:
+        No file is pinned between two steps. The pass resumes after a restart.
+        """
+        key: bytes | None = self.get(_SCAN_CURSOR_KEY) or b""
+        step_count = 0
+        while key is not None:
+            key, step_count = self._verify_slice(key), step_count + 1
+            if step_count % _STEPS_PER_SCAN_CURSOR == 0 or (
+                key is None and self.get(_SCAN_CURSOR_KEY)
+            ):
+                self.write({_SCAN_CURSOR_KEY: key})
+            yield
+
+    def _verify_slice(self, start: bytes) -> bytes | None:
         cost_bytes = 0
-        for key, value in self._scan_family(family, start, b"\xff"):
-            if cost_bytes >= _MEBIBYTE:
-                return key
-            cost_bytes += len(value) + _ROW_COST_BYTES
+        for first_key, stop in pairwise(_FAMILY_BOUNDS):
+            for key, value in self.scan(max(start, first_key), stop) if start < stop else ():
+                if cost_bytes >= _MEBIBYTE:
+                    return key
+                cost_bytes += len(value) + _ROW_COST_BYTES
         return None
 
-    def create_snapshot(self, output_directory: Path) -> None:
-        """Write a consistent copy, of hard links if it is on the same file system."""
+    def list_file_sizes(self) -> dict[str, int]:
+        """List the table and payload files by relative path. This holds the GIL throughout."""
         with self._errors:
-            Checkpoint(self._database).create_checkpoint(str(output_directory))
+            sizes_bytes = {
+                Path(file["name"]).name: file["size"] for file in self._database.live_files()
+            }
+        return sizes_bytes | {
+            f"{payload_table.DIRECTORY_NAME}/{name}": size_bytes
+            for name, size_bytes in self._payloads.list_file_sizes().items()
+        }
+
+    def verify_files(self, relative_paths: Collection[str]) -> None:
+        """Read every block of these files of `list_file_sizes`, and little else."""
+        paths = [self._directory / path for path in relative_paths]
+        with self._errors:
+            for path in paths:
+                if path.parent != self._directory:
+                    self._payloads.verify_file(path.name)
+            names = _find_unverified_tables([path for path in paths if path.suffix == ".sst"])
+            for file in self._database.live_files():
+                if Path(file["name"]).name in names:
+                    start, stop = file["start_key"], file["end_key"] + b"\x00"
+                    for family in self._families.values():
+                        for _ in self._scan_family(family, start, stop):
+                            pass
 
     def close(self) -> None:
         self._resources.close()

@@ -1,105 +1,145 @@
-"""Backups: independent copies of a replica's store, with a checksum for each file."""
+"""Backups of a running replica's store, with a checksum for each file.
 
-import hashlib
-import os
+The command copies the store's files while they change, until few are new. The replica then purges,
+and keeps its payload files unchanged while the command copies the rest with the MANIFEST. A
+compaction can still replace a table file in that time. The copy then fails to open, and the last
+step is repeated.
+"""
+
+import errno
 import shutil
-import tempfile
-from contextlib import ExitStack, closing, suppress
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, closing, contextmanager
+from functools import partial
 from pathlib import Path
-from typing import Final, Literal
-
-from msgspec import Struct
+from typing import Final, NamedTuple
 
 from venire.errors import VenireError
 from venire.files import create_directory, read_json, sync_directory, write_json
-from venire.ledger.rocks import RocksStore, StoreError, lock_directory
-from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.ledger.rocks import RocksStore, lock_directory
+from venire.ledger.store_errors import StoreError
+from venire.replica import backup_files
+from venire.replica.backup_files import MANIFEST_NAME, Manifest, StoreCopy
+from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.control import connect_to_replica
 from venire.replica.messages import SnapshotTaken, TakeSnapshot
 
-MANIFEST_NAME: Final = "backup.json"
-_INCOMPLETE_SUFFIX: Final = ".incomplete-backup"
 _SNAPSHOT_TIMEOUT_S: Final = 120.0
+_MAX_ATTEMPT_COUNT: Final = 5
+# After a pass that copied no more than this, the next one fits into a snapshot's duration.
+_MAX_LAST_PASS_SIZE_BYTES: Final = 256 * 1024 * 1024
 
 
 class BackupError(VenireError):
     """No backup was written, or a backup cannot be restored."""
 
 
-class _Manifest(Struct, frozen=True, forbid_unknown_fields=True):
-    version: Literal[2]
-    # The SHA-256 of each file of the store, in hex.
-    checksums: dict[str, str]
+class CorruptCopyError(BackupError):
+    """The copy of a store lacks a file, or has a damaged one."""
 
 
-async def back_up_replica(config: ReplicaConfig, role: str, output_directory: Path) -> None:
+class BackupReport(NamedTuple):
+    size_bytes: int
+    copied_size_bytes: int
+    damaged_paths: list[Path]  # Of the earlier backup.
+
+
+async def back_up_replica(
+    config: ReplicaConfig, role: str, output_directory: Path, *, is_full: bool = False
+) -> BackupReport:
     """Create `output_directory` as a consistent copy of the running replica's store."""
     if output_directory.exists():
         raise BackupError(f"output directory {output_directory} already exists")
+    async with connect_to_replica(config, role):
+        pass  # Fail before the copying if the replica does not run.
+    return await write_backup(
+        config.data_directory / STORE_DIRECTORY_NAME,
+        output_directory,
+        partial(_hold_snapshot, config, role),
+        is_full=is_full,
+    )
+
+
+@asynccontextmanager
+async def _hold_snapshot(config: ReplicaConfig, role: str) -> AsyncIterator[None]:
     async with connect_to_replica(config, role) as peer:
         response = await peer.send_query(TakeSnapshot(), timeout_s=_SNAPSHOT_TIMEOUT_S)
         if not isinstance(response, SnapshotTaken):
             raise BackupError(f"{config.name} took no snapshot; its log has the cause")
-        snapshot_directory = config.data_directory / SNAPSHOT_DIRECTORY_NAME
-        write_backup(snapshot_directory, output_directory)
+        yield
 
 
-def write_backup(snapshot_directory: Path, output_directory: Path) -> None:
+async def write_backup(
+    store_directory: Path,
+    output_directory: Path,
+    hold_snapshot: Callable[[], AbstractAsyncContextManager[object]],
+    *,
+    is_full: bool = False,
+) -> BackupReport:
     """`output_directory` appears only once it is complete, verified and durable."""
     create_directory(output_directory.parent)
-    _delete_incomplete_backups(output_directory.parent)
-    staging_directory = output_directory.with_name(output_directory.name + _INCOMPLETE_SUFFIX)
-    with lock_directory(staging_directory), ExitStack() as stack:
-        stack.callback(shutil.rmtree, staging_directory, ignore_errors=True)
-        checksums = _copy_files(snapshot_directory, staging_directory / STORE_DIRECTORY_NAME)
-        _verify_blocks(staging_directory / STORE_DIRECTORY_NAME, origin="the replica's store")
-        write_json(staging_directory / MANIFEST_NAME, _Manifest(2, checksums))
-        staging_directory.rename(output_directory)
+    source = str(store_directory.resolve())
+    earlier = None if is_full else backup_files.find_latest_backup(output_directory.parent, source)
+    directory = backup_files.resume_incomplete_backup(output_directory, source, is_full=is_full)
+    with lock_directory(directory), _delete_if_useless(directory):
+        copy = StoreCopy(store_directory, directory, earlier)
+        for attempt_count in range(1, _MAX_ATTEMPT_COUNT + 1):
+            for _ in range(_MAX_ATTEMPT_COUNT):
+                if await copy.copy_changed_files() <= _MAX_LAST_PASS_SIZE_BYTES:
+                    break
+            copy.check_earlier_files()
+            async with hold_snapshot():
+                copy.copy_database_manifest()
+                await copy.copy_changed_files()
+            try:
+                with _open_copy(copy.directory, origin="the replica's store") as store:
+                    manifest = await copy.verify_files(store)
+                break
+            except CorruptCopyError:
+                if attempt_count == _MAX_ATTEMPT_COUNT:
+                    raise
+        write_json(directory / MANIFEST_NAME, manifest)
+        directory.rename(output_directory)
     sync_directory(output_directory.parent)
+    return BackupReport(copy.get_size_bytes(), copy.copied_size_bytes, copy.damaged_paths)
 
 
-def _delete_incomplete_backups(directory: Path) -> None:
-    """Skip those that a running command has locked, and those of other users."""
-    for path in directory.glob(f"*{_INCOMPLETE_SUFFIX}"):
-        with suppress(StoreError, OSError), lock_directory(path):
-            shutil.rmtree(path)
+@contextmanager
+def _delete_if_useless(directory: Path) -> Iterator[None]:
+    """After any other failure, the next backup resumes from `directory`."""
+    try:
+        yield
+    except (CorruptCopyError, OSError) as error:
+        if isinstance(error, CorruptCopyError) or error.errno == errno.ENOSPC:
+            shutil.rmtree(directory, ignore_errors=True)
+        raise
+
+
+@contextmanager
+def _open_copy(directory: Path, *, origin: str) -> Iterator[RocksStore]:
+    try:
+        with closing(RocksStore(directory, is_read_only=True)) as store:
+            yield store
+    except StoreError as error:
+        cause = str(error.__cause__ or error).replace(str(directory), STORE_DIRECTORY_NAME)
+        raise CorruptCopyError(f"{origin} is corrupt: {cause}") from error
 
 
 def copy_verified_store(backup_directory: Path, output_directory: Path) -> None:
     """Copy the backup's store, and raise BackupError unless the copy is intact."""
-    checksums = _copy_files(backup_directory / STORE_DIRECTORY_NAME, output_directory)
-    if not (backup_directory / MANIFEST_NAME).exists():
-        # A version 1 backup has only RocksDB's own checksums.
-        _verify_blocks(output_directory, origin=f"the backup {backup_directory}")
-        return
-    expected = read_json(backup_directory / MANIFEST_NAME, _Manifest).checksums
-    if names := sorted({name for name, _ in checksums.items() ^ expected.items()}):
-        raise BackupError(
+    checksums = backup_files.copy_directory(
+        backup_directory / STORE_DIRECTORY_NAME, output_directory
+    )
+    if (backup_directory / MANIFEST_NAME).exists():
+        expected = read_json(backup_directory / MANIFEST_NAME, Manifest).checksums
+        names = {name for name, _ in checksums.items() ^ expected.items()}
+    else:
+        # A version 1 backup has only RocksDB's own checksums, and its MANIFEST may be truncated.
+        with _open_copy(output_directory, origin=f"the backup {backup_directory}") as store:
+            store.verify_files(listed_names := store.list_file_sizes().keys())
+        names = listed_names ^ backup_files.list_data_files(output_directory).keys()
+    if names:
+        raise CorruptCopyError(
             f"the backup {backup_directory} is corrupt: these files are missing, "
-            f"unlisted or differ from their checksums: {', '.join(names)}"
+            f"unlisted or differ from their checksums: {', '.join(sorted(names))}"
         )
-
-
-def _copy_files(source_directory: Path, output_directory: Path) -> dict[str, str]:
-    output_directory.mkdir(mode=0o700, exist_ok=True)
-    checksums = {}
-    for path in sorted(filter(Path.is_file, source_directory.iterdir())):
-        with shutil.copyfile(path, output_directory / path.name).open("rb") as file:
-            os.fsync(file.fileno())
-            checksums[path.name] = hashlib.file_digest(file, "sha256").hexdigest()
-    sync_directory(output_directory)
-    return checksums
-
-
-def _verify_blocks(store_directory: Path, *, origin: str) -> None:
-    # rocksdict writes its settings even into a read-only database, so it opens links to the files.
-    with tempfile.TemporaryDirectory() as name:
-        for path in store_directory.absolute().iterdir():
-            (Path(name) / path.name).symlink_to(path)
-        try:
-            with closing(RocksStore(Path(name), is_read_only=True)) as store:
-                for _ in store.verify_checksums():
-                    pass
-        except StoreError as error:
-            cause = str(error.__cause__ or error).replace(name, STORE_DIRECTORY_NAME)
-            raise BackupError(f"{origin} is corrupt: {cause}") from error

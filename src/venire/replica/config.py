@@ -12,7 +12,6 @@ from venire.transport.tls import TlsFiles
 
 # Below `data_directory`.
 STORE_DIRECTORY_NAME: Final = "store"
-SNAPSHOT_DIRECTORY_NAME: Final = "snapshot"
 RESTORE_DIRECTORY_NAME: Final = "incomplete-restore"
 
 

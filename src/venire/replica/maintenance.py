@@ -1,19 +1,20 @@
-"""Background work on a replica's files: syncing, pruning, purging and scrubbing."""
+"""Background work on a replica's files: syncing, pruning, moving, purging and scrubbing."""
 
 import asyncio
 import logging
 import random
 import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import Final
 
 from venire.ledger.ledger import Ledger
-from venire.ledger.rocks import IncompletePurgeError, RocksStore, StoreError
+from venire.ledger.rocks import RocksStore
+from venire.ledger.store_errors import IncompletePurgeError, StoreError
 from venire.ledger.sweeps import drop_pruned_outputs, drop_version_1_copies
 from venire.protocol.header import Header
-from venire.replica.config import SNAPSHOT_DIRECTORY_NAME
 from venire.replica.messages import SnapshotTaken
 from venire.replica.peers import InboundPeer
 from venire.runtime import BackgroundTasks, run_together
@@ -22,12 +23,19 @@ logger = logging.getLogger(__name__)
 
 # Erased bytes leave the files of every current replica within this time.
 ERASURE_DEADLINE_S: Final = 60.0
-# A purge rewrites whole files, so the erasures of this interval share one.
+# A purge flushes every memtable, so the erasures of this interval share one.
 _PURGE_INTERVAL_S: Final = ERASURE_DEADLINE_S / 4
 _SYNC_INTERVAL_S: Final = 2.0
-# Each step of these two scans takes a few milliseconds at most.
-_SCRUB_INTERVAL_S: Final = 1.0
+_MOVE_INTERVAL_S: Final = 10.0
+# A backup copies the latest files within this time, for which no purge runs.
+_SNAPSHOT_DURATION_S: Final = 20.0
+# Each step of these two scans takes a few milliseconds at most. At 30,000 requests a minute, the
+# store grows by about one step of the checksum scan each second.
+_SCRUB_STEP_INTERVAL_S: Final = 0.05
 _SWEEP_STEP_INTERVAL_S: Final = 0.005
+# A pause follows each pass of the checksum scan, so that a small store gets one step a second.
+_SCRUB_PAUSE_PER_STEP_S: Final = 1.0 - _SCRUB_STEP_INTERVAL_S
+_MAX_SCRUB_PAUSE_S: Final = 24 * 3600.0
 
 
 class StoreMaintenance:
@@ -41,9 +49,10 @@ class StoreMaintenance:
         self._store = store
         self._ledger = ledger
         self._get_signed_header = get_signed_header
-        self._snapshot_directory = data_directory / SNAPSHOT_DIRECTORY_NAME
-        self._delete_snapshot()
-        self._snapshot_lock = asyncio.Lock()
+        # A crash of release 0.4.0 or earlier leaves these hard links, which keep erased payloads.
+        for name in ("snapshot", "snapshot.tmp"):
+            shutil.rmtree(data_directory / name, ignore_errors=True)
+        self._purge_lock = asyncio.Lock()
         self._tasks = BackgroundTasks()
         self._pruned_round = 0
         # Through this position, entries, payloads and beacon signatures are synced to disk.
@@ -53,6 +62,7 @@ class StoreMaintenance:
         await run_together(
             self._tasks.run(),
             self._sync_store(),
+            self._move_payloads(),
             self._purge_store(),
             self._scrub_store(),
             self._drop_old_items(),
@@ -72,25 +82,20 @@ class StoreMaintenance:
             ledger.erasures.needs_purge = True
 
     async def _hold_snapshot(self, peer: InboundPeer) -> None:
-        """A snapshot's hard links would keep erased payloads, so it ends with its connection."""
-        async with self._snapshot_lock:
+        """Keep the files consistent without the WAL, until the backup has copied the new ones."""
+        async with self._purge_lock:
             self.prune_payloads()
             try:
                 await self._store.purge_in_thread()
-                self._store.create_snapshot(self._snapshot_directory)
-                peer.send_message(SnapshotTaken())
-                await peer.wait_closed()
             except StoreError as error:
                 # If the store itself has failed, its next write ends the replica.
                 logger.error("cannot take a snapshot", extra={"error": error})
                 peer.abort()
-            finally:
-                self._delete_snapshot()
-
-    def _delete_snapshot(self) -> None:
-        """RocksDB builds it in a directory with the suffix `.tmp`, which a crash leaves."""
-        for directory in (self._snapshot_directory, self._snapshot_directory.with_suffix(".tmp")):
-            shutil.rmtree(directory, ignore_errors=True)
+                return
+            peer.send_message(SnapshotTaken())
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_SNAPSHOT_DURATION_S):
+                    await peer.wait_closed()
 
     async def _sync_store(self) -> None:
         while True:
@@ -102,12 +107,24 @@ class StoreMaintenance:
             self.durable_position = position
             await asyncio.sleep(_SYNC_INTERVAL_S)
 
+    async def _move_payloads(self) -> None:
+        while True:
+            await asyncio.sleep(_MOVE_INTERVAL_S)
+            try:
+                is_behind = True
+                while is_behind:
+                    async with self._purge_lock:
+                        is_behind = await self._store.move_payloads()
+            except IncompletePurgeError as error:
+                logger.error("cannot move payloads", extra={"error": error})
+
     async def _purge_store(self) -> None:
         while True:
             if self._ledger.erasures.needs_purge:
                 self._ledger.erasures.needs_purge = False
                 try:
-                    await self._store.purge_in_thread()
+                    async with self._purge_lock:
+                        await self._store.purge_in_thread()
                 except IncompletePurgeError as error:
                     logger.error("cannot purge", extra={"error": error})
                     self._ledger.erasures.needs_purge = True
@@ -117,8 +134,11 @@ class StoreMaintenance:
     async def _scrub_store(self) -> None:
         """Find damage to old blocks while the other replicas still have intact copies."""
         while True:
+            pause_s = 0.0
             for _ in self._store.verify_checksums():
-                await asyncio.sleep(_SCRUB_INTERVAL_S)
+                pause_s += _SCRUB_PAUSE_PER_STEP_S
+                await asyncio.sleep(_SCRUB_STEP_INTERVAL_S)
+            await asyncio.sleep(min(pause_s, _MAX_SCRUB_PAUSE_S))
 
     async def _drop_old_items(self) -> None:
         while True:

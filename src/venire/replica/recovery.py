@@ -13,13 +13,8 @@ from typing import Final, NoReturn
 
 from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
-from venire.ledger.rocks import (
-    CorruptStoreError,
-    RocksStore,
-    delete_store_files,
-    lock_directory,
-    move_corrupt_store_files,
-)
+from venire.ledger.rocks import RocksStore, delete_store_files, lock_directory, move_store_files
+from venire.ledger.store_errors import CorruptStoreError
 from venire.protocol.policy import Genesis
 from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 
@@ -52,7 +47,7 @@ def _open_or_replace_store(genesis: Genesis, data_directory: Path) -> tuple[Rock
         quarantine = tempfile.mkdtemp(prefix=_QUARANTINE_PREFIX, dir=parent)
         logger.error("recovering from peers", extra={"error": error, "quarantine": quarantine})
     if has_own_volume:
-        move_corrupt_store_files(directory, Path(quarantine))
+        move_store_files(directory, Path(quarantine), store_directory=directory)
     else:
         _rename_corrupt_store(directory, Path(quarantine))
     sync_directory(parent)
@@ -70,13 +65,14 @@ def _rename_corrupt_store(directory: Path, quarantine: Path) -> None:
         quarantine.rmdir()
         quarantine = Path(tempfile.mkdtemp(prefix=_QUARANTINE_PREFIX, dir=directory))
         logger.warning("the store is a mount point", extra={"quarantine": str(quarantine)})
-        move_corrupt_store_files(directory, quarantine)
+        move_store_files(directory, quarantine, store_directory=directory)
 
 
 def delete_incomplete_restore(data_directory: Path) -> None:
     """Erasure would not reach that copy. The caller holds the lock of `data_directory`."""
-    with suppress(FileNotFoundError):
-        shutil.rmtree(data_directory / RESTORE_DIRECTORY_NAME)
+    for parent in (data_directory, data_directory / STORE_DIRECTORY_NAME):
+        with suppress(FileNotFoundError):
+            shutil.rmtree(parent / RESTORE_DIRECTORY_NAME)
 
 
 def list_quarantined_stores(data_directory: Path) -> list[Path]:
@@ -95,6 +91,8 @@ def list_stores(data_directory: Path) -> list[Path]:
 def delete_store(directory: Path) -> None:
     """Raise StoreError if a process has it open."""
     with lock_directory(directory):
+        with suppress(FileNotFoundError):
+            shutil.rmtree(directory / RESTORE_DIRECTORY_NAME)
         if directory.is_symlink():  # Its target may be a volume with other files.
             delete_store_files(directory)
             directory.unlink()

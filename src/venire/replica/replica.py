@@ -17,7 +17,7 @@ from venire.errors import VenireError
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.ranges import RoundRange
-from venire.ledger.rocks import DiskFullError
+from venire.ledger.store_errors import DiskFullError
 from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol.entries import Entry, LoggedEntry, Settle, encode_record

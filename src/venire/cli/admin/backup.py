@@ -34,16 +34,26 @@ def load_replica_config(
 @click.command("backup")
 @_add_role
 @_add_backup_directory
+@click.option("--full", "is_full", is_flag=True, help="Share no file with an earlier backup.")
 @add_config_options
 def create_backup(
-    role: str, backup_directory: Path, config_path: Path, overrides: tuple[str, ...]
+    role: str, backup_directory: Path, is_full: bool, config_path: Path, overrides: tuple[str, ...]
 ) -> None:
-    """Copy the database of a gateway or signer that runs on this machine."""
+    """Copy the database of a gateway or signer that runs on this machine.
+
+    Files that the latest backup beside BACKUP_DIRECTORY already holds become hard links. An
+    interrupted backup resumes.
+    """
     from venire.replica.backup import back_up_replica
 
     config = load_replica_config(_CONFIG_TYPES[role], config_path, overrides)
-    asyncio.run(back_up_replica(config, role, backup_directory))
-    click.echo(f"Wrote {backup_directory}.")
+    report = asyncio.run(back_up_replica(config, role, backup_directory, is_full=is_full))
+    for path in report.damaged_paths:
+        click.echo(f"Warning: {path} of an earlier backup is damaged.", err=True)
+    click.echo(
+        f"Wrote {backup_directory}: {report.size_bytes / 1e6:.1f} MB, of which "
+        f"{report.copied_size_bytes / 1e6:.1f} MB were copied."
+    )
 
 
 @click.command("restore")

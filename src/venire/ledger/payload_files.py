@@ -1,0 +1,91 @@
+"""Files of concatenated payloads. Unlike a table file, each can drop one without being rewritten.
+
+A file has no structure of its own. Its index, which the caller stores, locates each payload.
+"""
+
+import os
+import struct
+import time
+import zlib
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Final, TypeAlias
+
+from msgspec import Struct
+
+from venire.errors import VenireError
+
+# A payload's offset, its size and its checksum.
+Location: TypeAlias = tuple[int, int, int]
+
+_LOCATION: Final = struct.Struct(">III")
+
+
+class DamagedPayloadFileError(VenireError):
+    """A payload file is missing or truncated, or a payload does not match its checksum."""
+
+
+class FileIndex(Struct, frozen=True, array_like=True, gc=False):
+    number: int
+    size_bytes: int  # An interrupted update can leave further bytes, which the next one removes.
+    keys: list[bytes]  # Sorted.
+    encoded_locations: bytes
+
+    def iterate_locations(self, start: bytes = b"") -> Iterator[tuple[bytes, Location]]:
+        """Yield the keys from `start` on."""
+        first = bisect_left(self.keys, start)
+        data = memoryview(self.encoded_locations)[first * _LOCATION.size :]
+        return zip(self.keys[first:], _LOCATION.iter_unpack(data), strict=True)
+
+
+def format_file_name(number: int) -> str:
+    return f"{number:09d}.payloads"
+
+
+def _compute_checksum(key: bytes, payload: bytes) -> int:
+    return zlib.crc32(payload, zlib.crc32(key))
+
+
+def read_payloads(
+    directory: Path, number: int, locations: Iterable[tuple[bytes, Location]]
+) -> Iterator[tuple[bytes, bytes]]:
+    path = directory / format_file_name(number)
+    try:
+        file = path.open("rb", buffering=0)
+    except FileNotFoundError:
+        raise DamagedPayloadFileError(f"{path} is missing") from None
+    with file:
+        for key, (offset, size_bytes, checksum) in locations:
+            payload = os.pread(file.fileno(), size_bytes, offset)
+            if len(payload) != size_bytes or _compute_checksum(key, payload) != checksum:
+                raise DamagedPayloadFileError(f"checksum mismatch in {path} at {offset=}")
+            yield key, payload
+
+
+def update_file(
+    directory: Path, index: FileIndex, kept: Mapping[bytes, Location], added: Mapping[bytes, bytes]
+) -> FileIndex:
+    """Durably zero the payloads of `index` that are not `kept`, and append the `added` ones.
+
+    An empty `index` creates the file. After an interruption, `kept` is intact.
+    """
+    locations, size_bytes = dict(kept), index.size_bytes
+    for key, payload in added.items():
+        locations[key] = size_bytes, len(payload), _compute_checksum(key, payload)
+        size_bytes += len(payload)
+    mode = "r+b" if index.size_bytes else "wb"
+    with (directory / format_file_name(index.number)).open(mode) as file:
+        for key, (offset, dropped_size_bytes, _) in index.iterate_locations():
+            if key not in kept:
+                file.seek(offset)
+                file.write(bytes(dropped_size_bytes))
+        file.seek(index.size_bytes)
+        file.write(b"".join(added.values()))
+        file.truncate()
+        # A backup recognizes a changed file by this time. The kernel's advances only in ticks.
+        os.utime(file.fileno(), ns=(time.time_ns(),) * 2)
+        os.fsync(file.fileno())
+    keys = sorted(locations)
+    encoded_locations = b"".join([_LOCATION.pack(*locations[key]) for key in keys])
+    return FileIndex(index.number, size_bytes, keys, encoded_locations)

@@ -1,0 +1,292 @@
+"""The table of payloads, which begin as rows of RocksDB and then move into payload files.
+
+A row hides the file's payload of the same key, and an empty row marks a deletion. So a write
+touches no file, and is atomic with its round. A move first syncs the rows, then changes the files,
+then writes their indexes, and last deletes the rows. After a crash it is simply repeated.
+
+Each file covers the keys after the previous file's *bound*, through its own.
+"""
+
+import heapq
+import os
+from collections.abc import Callable, Iterator, Mapping
+from itertools import groupby, islice, takewhile
+from operator import itemgetter
+from pathlib import Path
+from typing import Final, NamedTuple, TypeAlias
+
+import msgspec
+
+from venire.files import create_directory, sync_directory
+from venire.ledger.payload_files import (
+    DamagedPayloadFileError,
+    FileIndex,
+    format_file_name,
+    read_payloads,
+    update_file,
+)
+from venire.ledger.store import PAYLOAD_PREFIX
+
+KeyRange: TypeAlias = tuple[bytes, bytes]
+Rows: TypeAlias = Iterator[tuple[bytes, bytes]]
+
+DIRECTORY_NAME: Final = "payloads"
+DELETION_ROW: Final = b""
+# The bound of the file to which new payloads are appended, until it is full.
+END_KEY: Final = bytes([PAYLOAD_PREFIX[0] + 1])
+
+# By bound: a `FileIndex`.
+_INDEX_PREFIX: Final = b"\x00i"
+# By file name: the bound and the size. Unlike the indexes, these rows are read at each start.
+_FILE_PREFIX: Final = b"\x00f"
+# The deleted ranges of keys that the files may still hold.
+_RANGES_KEY: Final = b"\x00ranges"
+# A file is full at either limit, and is split at twice that. They also bound one move's rows.
+_FULL_SIZE_BYTES: Final = 16 * 1024 * 1024
+_FULL_PAYLOAD_COUNT: Final = 4096
+# A file that is this many times as large as its payloads is replaced.
+_MAX_SIZE_RATIO: Final = 1.5
+# They share one sync of the WAL and one write, which takes about 0.1 ms per index.
+_FILES_PER_MOVE: Final = 32
+
+_INDEX_DECODER: Final = msgspec.msgpack.Decoder(FileIndex)
+_FILE_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, int])
+
+
+class FileChange(NamedTuple):
+    bound: bytes
+    file_index: FileIndex | None  # None if no file has that bound yet.
+    rows: dict[bytes, bytes]
+    deleted_range: KeyRange = b"", b""
+
+
+class Move(NamedTuple):
+    """What remains to be done once the files have changed."""
+
+    index_changes: dict[bytes, bytes | None]
+    moved_rows: list[tuple[bytes, bytes]]
+    replaced_names: list[str]
+    next_key: bytes
+    # Whether no file held a payload from `next_key` on.
+    is_beyond_files: bool
+
+    def is_full(self) -> bool:
+        """Return whether further rows may be waiting."""
+        budget = _Budget()
+        budget.take_rows(iter(self.moved_rows))
+        return budget.is_spent()
+
+
+class _Budget:
+    def __init__(self) -> None:
+        self._size_bytes = self._row_count = 0
+
+    def is_spent(self) -> bool:
+        return self._size_bytes >= _FULL_SIZE_BYTES or self._row_count >= _FULL_PAYLOAD_COUNT
+
+    def take_rows(self, rows: Rows) -> dict[bytes, bytes]:
+        taken = {}
+        while not self.is_spent() and (row := next(rows, None)):
+            taken[row[0]] = row[1]
+            self._size_bytes += len(row[1])
+            self._row_count += 1
+        return taken
+
+
+class PayloadTable:
+    """Only one thread at a time changes the files. Others may read meanwhile."""
+
+    def __init__(
+        self,
+        store_directory: Path,
+        get_row: Callable[[bytes], bytes | None],
+        scan_rows: Callable[[bytes, bytes], Rows],
+    ) -> None:
+        self._directory = store_directory / DIRECTORY_NAME
+        self._get_row, self._scan_rows = get_row, scan_rows
+        data = get_row(_RANGES_KEY)
+        self.deleted_ranges = msgspec.msgpack.decode(data, type=list[KeyRange]) if data else []
+        sizes_bytes = self.list_file_sizes()
+        self._next_number = 1 + int(max(sizes_bytes, default="0").partition(".")[0])
+        # Files that no index names, as a crash or a failed move leaves them.
+        self.unused_names: set[str] = set()
+        for entry in os.scandir(self._directory) if self._directory.exists() else ():
+            if (size_bytes := sizes_bytes.pop(entry.name, None)) is None:
+                self.unused_names.add(entry.name)
+            elif entry.stat().st_size < size_bytes:
+                raise DamagedPayloadFileError(f"{entry.path} is shorter than {size_bytes=}")
+        if sizes_bytes:
+            raise DamagedPayloadFileError(f"{self._directory / min(sizes_bytes)} is missing")
+
+    def list_file_sizes(self) -> dict[str, int]:
+        return {
+            key.removeprefix(_FILE_PREFIX).decode(): _FILE_DECODER.decode(data)[1]
+            for key, data in self._scan_rows(_FILE_PREFIX, _FILE_PREFIX + b"\xff")
+        }
+
+    def encode_ranges(self, ranges: list[KeyRange]) -> dict[bytes, bytes | None]:
+        """Return the write after which `deleted_ranges` must be `ranges`."""
+        return {_RANGES_KEY: msgspec.msgpack.encode(ranges) if ranges else None}
+
+    def is_range_deleted(self, key: bytes) -> bool:
+        return any(start <= key < stop for start, stop in self.deleted_ranges)
+
+    def get(self, key: bytes) -> bytes | None:
+        try:
+            return self._read_payload(key)
+        except DamagedPayloadFileError:
+            return self._read_payload(key)  # Another thread may have moved a newer row meanwhile.
+
+    def _read_payload(self, key: bytes) -> bytes | None:
+        if (row := self._get_row(key)) is not None:
+            return row or None
+        for _, index in islice(self._scan_indexes(key), 1):
+            for _, payload in self._read_range(index, key, key + b"\x00"):
+                return payload
+        return None
+
+    def scan(self, start: bytes, stop: bytes) -> Rows:
+        # The rows are read first, so a concurrent move hides none, and they come first for a key.
+        sources = self._scan_rows(start, stop), self._scan_files(start, stop)
+        for key, rows in groupby(heapq.merge(*sources, key=itemgetter(0)), itemgetter(0)):
+            if payload := next(rows)[1]:
+                yield key, payload
+
+    def _scan_files(self, start: bytes, stop: bytes) -> Rows:
+        for bound, index in self._scan_indexes(start):
+            yield from self._scan_file(index, start, stop)
+            if bound >= stop:
+                return
+
+    def _scan_file(self, index: FileIndex, start: bytes, stop: bytes) -> Rows:
+        try:
+            for key, payload in self._read_range(index, start, stop):
+                start = key + b"\x00"
+                yield key, payload
+        except DamagedPayloadFileError:
+            # A move zeroes the payloads that rows hide, and then outdates `index`.
+            for key in index.keys:
+                if start <= key < stop and (current_payload := self.get(key)):
+                    yield key, current_payload
+
+    def _read_range(self, index: FileIndex, start: bytes, stop: bytes) -> Rows:
+        locations = takewhile(lambda item: item[0] < stop, index.iterate_locations(start))
+        visible = (item for item in locations if not self.is_range_deleted(item[0]))
+        return read_payloads(self._directory, index.number, visible)
+
+    def _scan_indexes(self, start: bytes) -> Iterator[tuple[bytes, FileIndex]]:
+        """Begin with the file that covers `start`."""
+        for key, data in self._scan_rows(_INDEX_PREFIX + start, _INDEX_PREFIX + b"\xff"):
+            yield key.removeprefix(_INDEX_PREFIX), _INDEX_DECODER.decode(data)
+
+    def verify_file(self, name: str) -> None:
+        bound, _ = _FILE_DECODER.decode(self._get_row(_FILE_PREFIX + name.encode()) or b"")
+        _, index = next(self._scan_indexes(bound))
+        for _ in self._scan_file(index, b"", END_KEY):
+            pass
+
+    def plan_range_deletion(self, key_range: KeyRange, start: bytes) -> list[FileChange]:
+        """Return the changes of the next files from the key `start` on."""
+        changes = []
+        for bound, index in islice(self._scan_indexes(start), _FILES_PER_MOVE):
+            if start < key_range[1]:
+                changes.append(FileChange(bound, index, {}, key_range))
+            start = bound
+        return changes
+
+    def plan_row_move(self, start: bytes) -> list[FileChange]:
+        """Return the changes that the next rows from the key `start` on cause."""
+        changes: list[FileChange] = []
+        budget = _Budget()
+        while len(changes) < _FILES_PER_MOVE and not budget.is_spent():
+            if (first_row := next(self._scan_rows(start, END_KEY), None)) is None:
+                break
+            bound, index = next(self._scan_indexes(first_row[0]), (END_KEY, None))
+            start = min(bound + b"\x00", END_KEY)
+            if rows := budget.take_rows(self._scan_rows(first_row[0], start)):
+                changes.append(FileChange(bound, index, rows))
+        return changes
+
+    def change_files(self, changes: list[FileChange]) -> Move:
+        """The rows and deleted ranges of `changes` must be durable."""
+        create_directory(self._directory, mode=0o700)
+        rows = [row for change in changes for row in change.rows.items()]
+        last_bound, last_index, *_ = changes[-1]
+        next_key = (rows[-1][0] if rows else last_bound) + b"\x00"
+        is_beyond_files = last_bound == END_KEY and (
+            last_index is None or last_index.keys[-1] < next_key
+        )
+        move = Move({}, rows, [], next_key, is_beyond_files)
+        first_number = self._next_number
+        for change in changes:
+            old_index, new_indexes = change.file_index, self._change_file(change)
+            if old_index:
+                old_name = format_file_name(old_index.number)
+                move.index_changes[_INDEX_PREFIX + change.bound] = None
+                move.index_changes[_FILE_PREFIX + old_name.encode()] = None
+                if old_index.number not in [index.number for index in new_indexes]:
+                    move.replaced_names.append(old_name)
+            for index in new_indexes:
+                keeps_bound = index is new_indexes[-1] and not _is_full(index, change.bound)
+                bound = change.bound if keeps_bound else index.keys[-1]
+                file_key = _FILE_PREFIX + format_file_name(index.number).encode()
+                move.index_changes[_INDEX_PREFIX + bound] = msgspec.msgpack.encode(index)
+                move.index_changes[file_key] = msgspec.msgpack.encode((bound, index.size_bytes))
+        if self._next_number != first_number:
+            sync_directory(self._directory)
+        return move
+
+    def _change_file(self, change: FileChange) -> list[FileIndex]:
+        """Return the indexes of the files that take the place of `change.file_index`."""
+        _, index, rows, (start, stop) = change
+        payloads = {key: payload for key, payload in rows.items() if payload}
+        if index:
+            kept = {
+                key: location
+                for key, location in index.iterate_locations()
+                if key not in rows and not start <= key < stop
+            }
+            added_bytes = sum(map(len, payloads.values()))
+            used_bytes = added_bytes + sum(size_bytes for _, size_bytes, _ in kept.values())
+            if (
+                index.size_bytes + added_bytes <= _MAX_SIZE_RATIO * used_bytes
+                and used_bytes <= 2 * _FULL_SIZE_BYTES
+                and len(kept) + len(payloads) <= 2 * _FULL_PAYLOAD_COUNT
+                # A copy of the store that consists of hard links must stay intact.
+                and (self._directory / format_file_name(index.number)).stat().st_nlink == 1
+            ):
+                return [update_file(self._directory, index, kept, payloads)]
+            payloads.update(row for row in self._scan_file(index, b"", END_KEY) if row[0] in kept)
+        remaining, indexes = iter(sorted(payloads.items())), []
+        while chunk := _Budget().take_rows(remaining):
+            indexes.append(self._create_file(chunk))
+        return indexes
+
+    def _create_file(self, payloads: Mapping[bytes, bytes]) -> FileIndex:
+        index = FileIndex(self._next_number, 0, [], b"")
+        self._next_number += 1
+        self.unused_names.add(format_file_name(index.number))
+        return update_file(self._directory, index, {}, payloads)
+
+    def finish_move(self, move: Move) -> None:
+        """Call this once `move.index_changes` are written."""
+        self.unused_names.difference_update(
+            key.removeprefix(_FILE_PREFIX).decode()
+            for key in move.index_changes
+            if key.startswith(_FILE_PREFIX)
+        )
+        self.unused_names.update(move.replaced_names)
+
+    def delete_unused_files(self) -> None:
+        """The indexes must be durable."""
+        if self.unused_names:
+            for name in self.unused_names:
+                (self._directory / name).unlink(missing_ok=True)
+            sync_directory(self._directory)
+            self.unused_names.clear()
+
+
+def _is_full(index: FileIndex, bound: bytes) -> bool:
+    return bound == END_KEY and (
+        index.size_bytes >= _FULL_SIZE_BYTES or len(index.keys) >= _FULL_PAYLOAD_COUNT
+    )

@@ -1,0 +1,235 @@
+"""The files of a backup, which are copied from a store or linked to those of an earlier backup.
+
+A complete copy gets the modification time of its source. Equal sizes and times show that a file has
+not changed since then.
+"""
+
+import asyncio
+import hashlib
+import os
+import shutil
+from bisect import bisect_right
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, Literal, NamedTuple, TypeAlias
+
+from msgspec import Struct
+
+from venire.files import (
+    InvalidFileError,
+    create_directory,
+    read_json,
+    sync_directory,
+    write_file_atomically,
+)
+from venire.ledger import payload_table
+from venire.ledger.rocks import RocksStore, lock_directory
+from venire.ledger.store_errors import CorruptStoreError, StoreError
+from venire.replica.config import STORE_DIRECTORY_NAME
+from venire.runtime import split_chunks
+
+# A file's size, and its modification time in nanoseconds.
+FileVersion: TypeAlias = tuple[int, int]
+
+MANIFEST_NAME: Final = "backup.json"
+_INCOMPLETE_SUFFIX: Final = ".incomplete-backup"
+# This file holds the path of the store that was copied.
+_SOURCE_NAME: Final = "source"
+_CURRENT_NAME: Final = "CURRENT"
+_MIN_CHECKED_SIZE_BYTES: Final = 64 * 1024 * 1024
+_FILES_PER_VERIFICATION: Final = 64
+
+
+class Manifest(Struct, frozen=True, forbid_unknown_fields=True):
+    version: Literal[2, 3]
+    # By relative path, the SHA-256 of each file of the store, in hex.
+    checksums: dict[str, str]
+    # From version 3: the last linked file that was read again.
+    checked_name: str = ""
+
+
+class EarlierBackup(NamedTuple):
+    store_directory: Path
+    manifest: Manifest
+
+
+def _has_source(backup_directory: Path, source: str) -> bool:
+    with suppress(OSError):
+        return (backup_directory / _SOURCE_NAME).read_bytes() == os.fsencode(source)
+    return False
+
+
+def find_latest_backup(parent_directory: Path, source: str) -> EarlierBackup | None:
+    paths = [
+        path / MANIFEST_NAME
+        for path in parent_directory.iterdir()
+        if path.suffix != _INCOMPLETE_SUFFIX and _has_source(path, source)
+    ]
+    for path in sorted(filter(Path.exists, paths), key=os.path.getmtime, reverse=True):
+        with suppress(InvalidFileError):
+            return EarlierBackup(path.with_name(STORE_DIRECTORY_NAME), read_json(path, Manifest))
+    return None
+
+
+def resume_incomplete_backup(output_directory: Path, source: str, *, is_full: bool) -> Path:
+    """Return the directory to fill. Delete the other incomplete backups beside it.
+
+    Those that a running command has locked remain, and so do those of other users.
+    """
+    directory = output_directory.with_name(output_directory.name + _INCOMPLETE_SUFFIX)
+    paths = list(directory.parent.glob(f"*{_INCOMPLETE_SUFFIX}"))
+    for path in sorted(paths, key=directory.__ne__):
+        with suppress(StoreError, OSError), lock_directory(path):
+            if not _has_source(path, source) or (path != directory and directory.exists()):
+                shutil.rmtree(path)
+                continue
+            for name in list_data_files(path / STORE_DIRECTORY_NAME) if is_full else ():
+                if (file_path := path / STORE_DIRECTORY_NAME / name).stat().st_nlink > 1:
+                    file_path.unlink()
+            path.rename(directory)
+    with lock_directory(directory):
+        write_file_atomically(directory / _SOURCE_NAME, os.fsencode(source))
+    return directory
+
+
+def list_data_files(store_directory: Path) -> dict[str, FileVersion]:
+    """List the table and payload files by relative path, while a replica may replace some."""
+    versions = {}
+    for prefix, suffix in (("", ".sst"), (f"{payload_table.DIRECTORY_NAME}/", "")):
+        if (store_directory / prefix).exists():
+            for entry in os.scandir(store_directory / prefix):
+                if entry.name.endswith(suffix):
+                    with suppress(FileNotFoundError):
+                        status = entry.stat()
+                        versions[prefix + entry.name] = status.st_size, status.st_mtime_ns
+    return versions
+
+
+def _copy_file(source_path: Path, output_path: Path) -> None:
+    with shutil.copyfile(source_path, output_path).open("rb") as file:
+        os.fsync(file.fileno())
+
+
+def _compute_checksum(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def copy_directory(source_directory: Path, output_directory: Path) -> dict[str, str]:
+    """Durably copy a store that does not change, and return the checksums of the copy."""
+    checksums = {}
+    for name in ("", payload_table.DIRECTORY_NAME):
+        if (source_directory / name).exists():
+            (output_directory / name).mkdir(mode=0o700, exist_ok=True)
+            for path in filter(Path.is_file, (source_directory / name).iterdir()):
+                _copy_file(path, output_path := output_directory / name / path.name)
+                checksums[str(Path(name, path.name))] = _compute_checksum(output_path)
+            sync_directory(output_directory / name)
+    return checksums
+
+
+class StoreCopy:
+    def __init__(
+        self, source_directory: Path, backup_directory: Path, earlier: EarlierBackup | None
+    ) -> None:
+        self._source_directory = source_directory
+        self.directory = backup_directory / STORE_DIRECTORY_NAME
+        for directory in (self.directory, self.directory / payload_table.DIRECTORY_NAME):
+            create_directory(directory, mode=0o700)
+        self._earlier_directory, manifest = earlier or (self.directory, Manifest(3, {}))
+        self._earlier_checksums, self._checked_name = manifest.checksums, manifest.checked_name
+        self._earlier_versions = list_data_files(self._earlier_directory) if earlier else {}
+        self._versions = list_data_files(self.directory)
+        # Those of the files in `_versions` whose content has been verified.
+        self._checksums: dict[str, str] = {}
+        for name in self._versions.keys() & self._earlier_versions.keys():
+            if (self.directory / name).samefile(self._earlier_directory / name):
+                self._delete_file(name)  # A new link gets its checksum.
+        self._has_checked_earlier_files = False
+        self.copied_size_bytes = 0
+        self.damaged_paths: list[Path] = []
+
+    def get_size_bytes(self) -> int:
+        return sum(size_bytes for size_bytes, _ in self._versions.values())
+
+    def _delete_file(self, name: str) -> None:
+        (self.directory / name).unlink(missing_ok=True)
+        self._versions.pop(name, None)
+        self._checksums.pop(name, None)
+
+    async def copy_changed_files(self) -> int:
+        """Return the number of bytes that were copied."""
+        start_size_bytes = self.copied_size_bytes
+        changed = list_data_files(self._source_directory).items() - self._versions.items()
+        # A compaction replaces the newest table files first.
+        for name, version in sorted(changed, key=lambda item: -item[1][1]):
+            self._delete_file(name)
+            if not self._link_earlier_file(name, version):
+                try:
+                    _copy_file(self._source_directory / name, self.directory / name)
+                except FileNotFoundError:
+                    continue
+                os.utime(self.directory / name, ns=(version[1], version[1]))
+                self.copied_size_bytes += version[0]
+                await asyncio.sleep(0)  # An interrupt cancels the task here.
+            self._versions[name] = version
+        return self.copied_size_bytes - start_size_bytes
+
+    def _link_earlier_file(self, name: str, version: FileVersion) -> bool:
+        if name in self._earlier_checksums and self._earlier_versions.get(name) == version:
+            with suppress(OSError):  # Some file systems have no hard links.
+                os.link(self._earlier_directory / name, self.directory / name)
+                self._checksums[name] = self._earlier_checksums[name]
+                return True
+        return False
+
+    def check_earlier_files(self) -> None:
+        """Read the next linked files, with as many bytes as were copied, and drop damaged ones.
+
+        Otherwise every later backup would share the damage.
+        """
+        if self._has_checked_earlier_files:
+            return
+        self._has_checked_earlier_files = True
+        budget_bytes = max(self.copied_size_bytes, _MIN_CHECKED_SIZE_BYTES)
+        names = sorted(self._checksums)
+        first = bisect_right(names, self._checked_name)
+        for name in names[first:] + names[:first]:
+            if budget_bytes <= 0:
+                return
+            budget_bytes -= self._versions[name][0]
+            self._checked_name = name
+            if _compute_checksum(self.directory / name) != self._earlier_checksums[name]:
+                self.damaged_paths.append(self._earlier_directory / name)
+                del self._earlier_checksums[name]
+                self._delete_file(name)
+
+    def copy_database_manifest(self) -> None:
+        """RocksDB only appends to its MANIFEST, and ignores an incomplete last record."""
+        for path in [*self.directory.glob("MANIFEST-*"), self.directory / _CURRENT_NAME]:
+            path.unlink(missing_ok=True)
+        _copy_file(self._source_directory / _CURRENT_NAME, self.directory / _CURRENT_NAME)
+        name = Path((self.directory / _CURRENT_NAME).read_text(errors="replace").strip()).name
+        with suppress(FileNotFoundError):  # A new one has just replaced it.
+            _copy_file(self._source_directory / name, self.directory / name)
+
+    async def verify_files(self, store: RocksStore) -> Manifest:
+        """Delete the files that `store`, the opened copy, does not use, and read the new ones."""
+        sizes_bytes = store.list_file_sizes()
+        for name in self._versions.keys() - sizes_bytes.keys():
+            self._delete_file(name)
+        for name, size_bytes in sizes_bytes.items():
+            if name not in self._versions or self._versions[name][0] < size_bytes:
+                raise CorruptStoreError(f"{name} is missing or shorter than {size_bytes=}")
+        new_names = sorted(sizes_bytes.keys() - self._checksums.keys())
+        for names in split_chunks(new_names, _FILES_PER_VERIFICATION):
+            store.verify_files(names)
+            for name in names:
+                self._checksums[name] = _compute_checksum(self.directory / name)
+                await asyncio.sleep(0)
+        for directory in (self.directory / payload_table.DIRECTORY_NAME, self.directory):
+            sync_directory(directory)
+        # Those include the settings that rocksdict writes even into a read-only database.
+        other_paths = (path for path in self.directory.iterdir() if path.suffix != ".sst")
+        checksums = {path.name: _compute_checksum(path) for path in other_paths if path.is_file()}
+        return Manifest(3, checksums | self._checksums, self._checked_name)

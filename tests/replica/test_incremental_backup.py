@@ -1,0 +1,143 @@
+"""A backup copies only what has changed since the latest one, while the store keeps changing."""
+
+import os
+from contextlib import asynccontextmanager, closing, nullcontext
+from random import Random
+
+import pytest
+
+from tests.support.disks import flip_byte, move_all_payloads, read_all_files
+from venire.ledger import payload_table
+from venire.ledger.rocks import RocksStore
+from venire.replica import backup_files
+from venire.replica.backup import BackupError, copy_verified_store, write_backup
+
+PAYLOAD_SIZE_BYTES = 32 * 1024
+FILE_PAYLOAD_COUNT = 8
+
+
+def build_rows(numbers, prefixes=b"eoy"):
+    return {
+        bytes([code, number]): Random(number).randbytes(PAYLOAD_SIZE_BYTES if code == 121 else 8)
+        for code in prefixes
+        for number in numbers
+    }
+
+
+class RunningStore:
+    def __init__(self, directory):
+        self.directory, self.store, self.rows = directory, RocksStore(directory / "store"), {}
+        self.snapshot_count = 0
+
+    def write_rows(self, changes):
+        self.store.write(changes)
+        self.rows = {key: row for key, row in (self.rows | changes).items() if row}
+
+    @asynccontextmanager
+    async def hold_snapshot(self):
+        self.snapshot_count += 1
+        await self.store.purge_in_thread()
+        yield
+
+    async def back_up(self, name, **options):
+        output_directory = self.directory / "backups" / name
+        return await write_backup(
+            self.directory / "store", output_directory, self.hold_snapshot, **options
+        )
+
+    def restore_rows(self, name):
+        copy_verified_store(self.directory / "backups" / name, self.directory / f"restored-{name}")
+        with closing(RocksStore(self.directory / f"restored-{name}")) as store:
+            return {key: row for code in b"eoy" for key, row in scan_table(store, code)}
+
+
+def scan_table(store, code):
+    return store.scan(bytes([code]), bytes([code + 1]))
+
+
+@pytest.fixture
+async def running(tmp_path, monkeypatch):
+    monkeypatch.setattr(payload_table, "_FULL_PAYLOAD_COUNT", FILE_PAYLOAD_COUNT)
+    running = RunningStore(tmp_path)
+    with closing(running.store):
+        running.write_rows(build_rows(range(8 * FILE_PAYLOAD_COUNT)))
+        await move_all_payloads(running.store)
+        yield running
+
+
+async def test_second_backup_copies_the_changed_files_and_lacks_erased_payloads(running, tmp_path):
+    first_report, first_rows = await running.back_up("first"), running.rows
+    running.write_rows({b"y\x05": None} | build_rows([200]))
+    report = await running.back_up("second")
+    assert first_report.copied_size_bytes >= 8 * FILE_PAYLOAD_COUNT * PAYLOAD_SIZE_BYTES
+    assert report.copied_size_bytes < 2 * FILE_PAYLOAD_COUNT * PAYLOAD_SIZE_BYTES
+    assert first_rows[b"y\x05"] not in read_all_files(tmp_path / "backups/second")
+    assert running.restore_rows("first") == first_rows
+    assert running.restore_rows("second") == running.rows
+
+
+async def test_full_backup_shares_no_file(running, tmp_path):
+    await running.back_up("first")
+    await running.back_up("second", is_full=True)
+    paths = filter(os.path.isfile, tmp_path.glob("backups/**/*"))
+    assert {path.stat().st_nlink for path in paths} == {1}
+
+
+async def test_damage_to_an_earlier_backup_does_not_reach_the_next(running, tmp_path, monkeypatch):
+    """Each backup reads one linked file again. The damage keeps the file's size and time."""
+    monkeypatch.setattr(backup_files, "_MIN_CHECKED_SIZE_BYTES", 1)
+    await running.back_up("0")
+    status = (path := max(tmp_path.glob("backups/0/store/payloads/*"))).stat()
+    flip_byte(path)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    damaged_names = []
+    for index in range(1, 14):
+        damaged_names += [item.name for item in (await running.back_up(str(index))).damaged_paths]
+    assert damaged_names == [path.name]
+    assert running.restore_rows("13") == running.rows
+
+
+async def test_backup_is_repeated_if_a_purge_overtakes_it(running, monkeypatch):
+    async def purge_and_copy(copy):
+        if running.snapshot_count == 1 and b"y\x05" in running.rows:
+            running.write_rows({b"y\x05": None})
+            await running.store.purge_in_thread()
+        return await copy_changed_files(copy)
+
+    copy_changed_files = backup_files.StoreCopy.copy_changed_files
+    monkeypatch.setattr(backup_files.StoreCopy, "copy_changed_files", purge_and_copy)
+    await running.back_up("first")
+    assert running.snapshot_count == 2
+    assert running.restore_rows("first") == running.rows
+
+
+@pytest.mark.parametrize("kind", ["payload", "flushed", "ingested"])
+async def test_damaged_new_file_fails_the_second_backup(running, tmp_path, kind):
+    await running.back_up("first")
+    old_paths = set(tmp_path.glob("store/**/*"))
+    rows = {(b"y" if kind == "payload" else b"\xf0") + b"\xf0": Random(0).randbytes(2**18)}
+    if kind == "ingested":
+        running.store.ingest_rows(running.store.stage_rows(rows))
+    else:
+        running.write_rows(rows)
+    await running.store.purge_in_thread()
+    new_paths = set(tmp_path.glob("store/**/*")) - old_paths
+    flip_byte(max(new_paths, key=os.path.getsize))
+    running.hold_snapshot = nullcontext
+    with pytest.raises(BackupError, match=r"the replica's store is corrupt.*checksum mismatch"):
+        await running.back_up("second")
+    assert list(tmp_path.glob("backups/*")) == [tmp_path / "backups/first"]
+
+
+async def test_backup_resumes_after_the_replica_has_stopped(running):
+    @asynccontextmanager
+    async def refuse_connection():
+        raise ConnectionRefusedError
+        yield
+
+    hold_snapshot, running.hold_snapshot = running.hold_snapshot, refuse_connection
+    with pytest.raises(ConnectionRefusedError):
+        await running.back_up("first")
+    running.hold_snapshot = hold_snapshot
+    assert (await running.back_up("first")).copied_size_bytes < PAYLOAD_SIZE_BYTES
+    assert running.restore_rows("first") == running.rows
