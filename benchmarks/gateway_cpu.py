@@ -107,7 +107,7 @@ def main(origin, call_type, rate, request_count, profiled_role):
         assert cluster.loop.run_until(process.start_task(load).done, timeout_s=60)
         _Handle.__init__ = initialize
         assert statuses == {"certified": request_count}, statuses
-        commit_count = cluster.gateways[
+        commit_count = cluster.archives[
             cluster.machines["gateway-0"].process
         ].follower.ledger.counters.commit_count
     click.echo(

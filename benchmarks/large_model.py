@@ -239,7 +239,7 @@ def measure_network(model_path, arguments):
             read_peak_mb(process.pid)
             for status in cluster.list_processes("gateway")
             for parent in [psutil.Process(status.pid)]
-            for process in [parent, *parent.children()]
+            for process in [parent, *parent.children(recursive=True)]
         )
     finally:
         for process in volunteers:

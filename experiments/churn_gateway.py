@@ -11,7 +11,7 @@ from unittest.mock import patch
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
-from venire.gateway.main import run_gateway
+from venire.gateway_launcher import run_gateway
 from venire.protocol.committee import rank_committee
 
 COMMITTEE_SIZE = 27
@@ -54,5 +54,9 @@ class RecordingDriver(Driver):
 
 if __name__ == "__main__":
     config = load_config(GatewayConfig, Path(sys.argv[1]))
-    with patch("venire.gateway.gateway.Driver", RecordingDriver):
+    with (
+        patch("venire.gateway.gateway.Driver", RecordingDriver),
+        # The archive then also sends the rounds with the other gateways' commits.
+        patch("venire.archive.feed_connection._IDLE_INTERVAL_MS", 0),
+    ):
         run_gateway(config)

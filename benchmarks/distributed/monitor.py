@@ -76,7 +76,10 @@ def _list_operator_processes(cluster: LocalCluster) -> list[tuple[str, psutil.Pr
         if status.role != "node" and status.pid:
             process = psutil.Process(status.pid)
             processes.append((status.role, process))
-            processes += [(f"{status.role}/{child.name()}", child) for child in process.children()]
+            processes += [
+                (f"{status.role}/{child.name()}", child)
+                for child in process.children(recursive=True)
+            ]
     return processes
 
 

@@ -13,13 +13,14 @@ from itertools import count, islice
 import msgspec
 
 from venire.archive.follower import Follower
+from venire.archive.membership import MembershipService
 from venire.archive.reads.answers import AnswerReader
 from venire.clock import read_clock_ms
 from venire.config import load_config
 from venire.feed.calls import Read
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection, deliver_message
-from venire.gateway.delivery.registrar import LedgerRegistrar
+from venire.gateway.delivery.registrar import Registrar
 from venire.gateway.delivery.relay import fork_relays
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.frontend.replies import build_reply
@@ -35,7 +36,6 @@ from venire.protocol.payloads import hash_items
 from venire.protocol.policy import decode_genesis
 from venire.protocol.verifier import Verifier
 from venire.replica.pools import VerifierPools
-from venire.runtime import BackgroundTasks
 from venire.service import run_service
 from venire.tenancy.inputs import commit_input
 from venire.tenancy.keyring import Keyring
@@ -89,8 +89,10 @@ class HostileGateway:
     def __init__(self, config, pools):
         self.follower = Follower(config, pools)
         self.ledger = self.follower.ledger
-        self.tasks = BackgroundTasks()
-        self.registrar = LedgerRegistrar(self.follower, self.tasks)
+        self.membership = MembershipService(
+            self.follower, lambda command: self.registrar.handle_command(command)
+        )
+        self.registrar = Registrar(self.follower, {}, self.membership.handle_event)
         self.sender = TaskSender(config, self.registrar.links, self.ledger.membership.epoch)
         # Model downloads need no pacing on loopback.
         self.dishonest_keys = set()
@@ -130,6 +132,7 @@ class HostileGateway:
     async def follow_rounds(self):
         async for update in self.follower.follow_rounds():
             self.registrar.handle_round()
+            self.membership.handle_round()
             for logged in update.completed.entries:
                 if future := self._verdicts.pop(logged.entry, None):
                     future.set_result(logged)
@@ -326,10 +329,9 @@ def run_hostile_gateway(cluster, script):
         follower = gateway.follower
         relays = [RelayConnection(gateway).run(end) for end in relay_sockets]
         loops = (
-            gateway.tasks.run,
             follower.append_barriers,
             follower.monitor_catch_up,
-            gateway.registrar.run,
+            gateway.membership.run,
             gateway.follow_rounds,
             gateway.sender.run,
         )

@@ -1,7 +1,7 @@
 """A lasting rise of the log's round trip. The times are virtual."""
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from itertools import cycle
 
 import pytest
@@ -69,10 +69,11 @@ def test_only_a_rise_of_the_round_trip_is_not_queueing():
 
 def test_gateways_measure_the_round_trip_without_queueing(monkeypatch):
     async def delay_read(connection):
-        await asyncio.sleep(next(delays_s))
+        await asyncio.sleep(next(delays_s[connection]))
         return await get_end_position(connection)
 
-    delays_s, get_end_position = cycle([0.14, 0.3, 0.2, 0.4, 0.3]), LogConnection.get_end_position
+    delays_s = defaultdict(lambda: cycle([0.14, 0.3, 0.2, 0.4, 0.3]))
+    get_end_position = LogConnection.get_end_position
     with start_network(3) as (cluster, _):
         monkeypatch.setattr(LogConnection, "get_end_position", delay_read)
         cluster.loop.run_for(20)

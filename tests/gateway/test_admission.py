@@ -9,6 +9,7 @@ from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.loop import CURRENT_PROCESS
 from venire.feed.errors import OverloadedError, PrunedError
 from venire.gateway.admission import detached_calls
 from venire.gateway.admission.unappended import UnappendedRequests
@@ -173,7 +174,7 @@ def test_light_gateways_retry_does_not_get_the_429_of_its_sources_request(networ
     source, _, light = cluster.list_machines("gateway")
     monkeypatch.setattr(UnappendedRequests, "_is_overloaded", lambda *_: True)
     # The lookup reports a binding that the source has yet to see.
-    monkeypatch.setattr(RemoteCalls, "is_bound", lambda *_: True)
+    monkeypatch.setattr(RemoteCalls, "is_bound", lambda *_: CURRENT_PROCESS.get() is light.process)
     block_tasks(cluster)
     first = clients.start_operation(source, "id", "text", deadline_ms=1_000)
     cluster.loop.run_for(0.1)

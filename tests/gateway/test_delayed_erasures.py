@@ -7,45 +7,41 @@ from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tombstones import assert_tombstone, delete_requests
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LogConnection
-from venire.archive.operations import LedgerOperations
-from venire.feed.calls import EraseRequest
+from venire.archive.feed_connection import FeedConnection
+from venire.feed.calls import EraseRequest, Perform
 from venire.feed.errors import PrunedError, UnavailableError
-from venire.gateway.operations import OperationService
+from venire.feed.messages import Calls
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record
 
 network = test_tombstones.network
 
 
-def is_ledger_erasure(service, call):
-    has_ledger = isinstance(service._store_operations, LedgerOperations)
-    return has_ledger and isinstance(call.operation, EraseRequest)
-
-
 def fail_deletion(cluster, monkeypatch, gateway, *, passed_count=0):
     """Delay the calls after the first `passed_count`. Return a function that delivers them."""
 
-    def delay_call(service, caller, call):
-        if is_ledger_erasure(service, call):
-            calls.append((service, caller, call))
-            if len(calls) > passed_count:
-                return
-        handle_call(service, caller, call)
+    def delay_call(connection, message):
+        for call in message.calls if isinstance(message, Calls) else ():
+            if isinstance(call, Perform) and isinstance(call.operation, EraseRequest):
+                calls.append((connection, Calls([call], [])))
+                if len(calls) > passed_count:
+                    message = Calls(
+                        [item for item in message.calls if item != call], message.appended_reads
+                    )
+        handle_message(connection, message)
 
     async def deliver_call(*arguments):
-        handle_call(*arguments)
+        handle_message(*arguments)
 
     def deliver_calls():
-        for service, caller, call in calls[passed_count:]:
-            for process, item in cluster.gateways.items():
-                if item._router._operations is service:
-                    process.start_task(deliver_call(service, caller, call))
+        for connection, message in calls[passed_count:]:
+            connection.transport.process.start_task(deliver_call(connection, message))
         cluster.loop.run_for(10)
 
-    calls, handle_call = [], OperationService.handle_call
+    calls, handle_message = [], FeedConnection.handle_message
     process = cluster.machines[gateway].process
     with monkeypatch.context() as patch:
-        patch.setattr(OperationService, "handle_call", delay_call)
+        patch.setattr(FeedConnection, "handle_message", delay_call)
         task = process.start_task(cluster.frontends[process].erase_request(TENANT, "id"))
         assert cluster.loop.run_until(task.done, timeout_s=30)
     assert isinstance(task.exception(), UnavailableError)

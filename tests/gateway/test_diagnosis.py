@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from venire.archive.peer_errors import SignerMonitor
 from venire.feed.interface import OutcomeCounts
-from venire.feed.peer_errors import SignerMonitor
 from venire.gateway.monitoring import batches, latency, traffic
 from venire.gateway.monitoring.batches import BatchStatistics
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service, remove_symptoms

@@ -30,13 +30,13 @@ def test_gateway_confirms_a_cutoff_only_after_its_appends(network, monkeypatch, 
 
     cluster, _ = network
     service = cluster.gateways[cluster.machines[gateway].process]
-    append = service._store.log.append
-    monkeypatch.setattr(service._store.log, "append", delay_accepts)
+    append = service.store.log.append
+    monkeypatch.setattr(service.store.log, "append", delay_accepts)
     block_tasks(cluster)
     start_call(cluster, ["id"], gateway=gateway, deadline_ms=60_000)
     cluster.loop.run_for(0.1)
     store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
-    ledger = cluster.gateways[cluster.machines["gateway-0"].process].follower.ledger
+    ledger = cluster.archives[cluster.machines["gateway-0"].process].follower.ledger
     round_number = ledger.tables.records.rows[TENANTS_RECORD_KEY].version
     assert cluster.loop.run_until(lambda: service._confirmed_round >= round_number, timeout_s=10)
     assert count_bound_requests(cluster, ["id"]) == 1

@@ -18,7 +18,10 @@ def cluster():
 
 
 def list_detectors(cluster):
-    return [gateway.driver.executor.detector for gateway in cluster.gateways.values()]
+    return [
+        cluster.gateways[machine.process].driver.executor.detector
+        for machine in cluster.list_machines("gateway")
+    ]
 
 
 def list_excluded_counts(cluster):
@@ -78,7 +81,7 @@ def test_hostile_reporter_excludes_at_most_two_fifths(cluster, members, expected
 
 def test_reported_members_return_when_the_others_fail(cluster):
     forge_reports(cluster, encode_bitmap(range(8)))
-    roster = cluster.gateways[cluster.machines["gateway-0"].process].follower.get_epoch().roster
+    roster = cluster.archives[cluster.machines["gateway-0"].process].follower.get_epoch().roster
     for machine in cluster.list_machines("node"):
         machine.process.is_paused = machine.node_keys.public_key in roster[8:17]
     operations = cluster.apply_load(duration_s=2)

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.gateway.test_takeover import submit_without_tasks
-from venire.archive.follower import Follower
 from venire.feed.errors import UnavailableError
+from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.entries import Accept, Settle, hash_payload
 from venire.protocol.payloads import decode_itemized_payload, hash_items
 
@@ -20,15 +20,15 @@ CORRUPTIONS = {
 @pytest.mark.parametrize("corruption", CORRUPTIONS)
 @pytest.mark.parametrize("entry_type", [Accept, Settle])
 def test_other_gateways_keep_serving(cluster, clients, monkeypatch, entry_type, corruption):
-    async def append_false_entry(follower, entry, payload=b""):
-        if follower.name == first.name and isinstance(entry, entry_type):
+    async def append_false_entry(store, entry, payload=b""):
+        if store.name == first.name and isinstance(entry, entry_type):
             payload = CORRUPTIONS[corruption](decode_itemized_payload(payload))
             hashes = {"payload_hash": hash_payload(payload), "items_hash": hash_items(payload)}
             entry = replace(entry, **hashes)
-        return await append_entry(follower, entry, payload)
+        return await append_entry(store, entry, payload)
 
-    (first, *others), append_entry = cluster.list_machines("gateway"), Follower.append_entry
-    monkeypatch.setattr(Follower, "append_entry", append_false_entry)
+    (first, *others), append_entry = cluster.list_machines("gateway"), RemoteStore.append_entry
+    monkeypatch.setattr(RemoteStore, "append_entry", append_false_entry)
     if entry_type is Accept:
         submit_without_tasks(cluster, clients, first, deadline_ms=4_000)
     else:
@@ -37,7 +37,7 @@ def test_other_gateways_keep_serving(cluster, clients, monkeypatch, entry_type, 
     first.process.crash()
     cluster.loop.run_for(6)
     for index, gateway in enumerate(others):
-        assert not cluster.gateways[gateway.process].follower.ledger.requests.pending
+        assert not cluster.archives[gateway.process].follower.ledger.requests.pending
         read = clients.start_operation(gateway, "0")
         submission = clients.start_operation(gateway, f"later-{index}", "text")
         clients.wait_for_calls(timeout_s=20)

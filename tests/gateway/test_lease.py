@@ -80,7 +80,7 @@ def test_lease_outlasts_a_stall_of_the_log_and_ignores_wall_clocks(cluster, clie
 
 def test_lease_outlasts_a_steady_lag(cluster, clients, monkeypatch):
     gateways = cluster.list_machines("gateway")
-    lease = cluster.gateways[gateways[1].process].follower.lease
+    lease = cluster.archives[gateways[1].process].follower.lease
     handle_round, lag_s = lease.handle_round, 0.7 * LEASE_DURATION_S
     monkeypatch.setattr(
         lease,
@@ -116,7 +116,7 @@ def test_lease_expires_while_the_machine_is_suspended(cluster, clients, monkeypa
     )
     assert not has_lease(cluster, machine)
     assert not machine.process.context.run(
-        cluster.gateways[machine.process].follower.lease.is_valid
+        cluster.archives[machine.process].follower.lease.is_valid
     )
 
 

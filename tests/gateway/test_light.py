@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.simulation.clients import TENANT
 from tests.simulation.cluster import SimulatedCluster
 from tests.support.network import TENANT_ID
-from venire.archive.feed_server import _FeedConnection
+from venire.archive.feed_connection import PeerFeedConnection
 from venire.archive.takeover import Takeover
 from venire.feed.messages import FeedRound
 from venire.feed.records import SharedRecords
@@ -38,14 +38,14 @@ def call_gateway(clients, machine, *arguments, **options):
 
 def alter_rounds(monkeypatch, alter_round):
     """Pass each round that gateway-0 sends through `alter_round`, which may return None."""
-    send_message = _FeedConnection.send_message
+    send_message = PeerFeedConnection.send_message
 
     def send_altered(connection, message):
         if isinstance(message, FeedRound) and connection.transport.process.name == "gateway-0":
             message = alter_round(message)
         return message is None or send_message(connection, message)
 
-    monkeypatch.setattr(_FeedConnection, "send_message", send_altered)
+    monkeypatch.setattr(PeerFeedConnection, "send_message", send_altered)
 
 
 def test_light_gateway_reads_foreign_requests_without_receiving_them(cluster, clients, monkeypatch):
@@ -128,10 +128,10 @@ def test_late_round_from_a_new_source_does_not_shorten_deadlines(cluster, client
 
     (source, _, light), send_message = (
         cluster.list_machines("gateway"),
-        _FeedConnection.send_message,
+        PeerFeedConnection.send_message,
     )
-    monkeypatch.setattr(_FeedConnection, "send_message", send_late)
-    store, times_ms = cluster.gateways[light.process]._store, []
+    monkeypatch.setattr(PeerFeedConnection, "send_message", send_late)
+    store, times_ms = cluster.gateways[light.process].store, []
     source.process.crash()
     for _ in range(100):
         light.process.call_soon(lambda: times_ms.append(store.estimate_log_time_ms()))
@@ -146,9 +146,9 @@ def test_repeated_round_is_applied_once(cluster, clients, monkeypatch):
             send_message(connection, message) for _ in range(1 + isinstance(message, FeedRound))
         )
 
-    send_message, light = _FeedConnection.send_message, cluster.machines["gateway-2"]
+    send_message, light = PeerFeedConnection.send_message, cluster.machines["gateway-2"]
     positions, handle_round = [], cluster.gateways[light.process].driver.handle_round
-    monkeypatch.setattr(_FeedConnection, "send_message", send_twice)
+    monkeypatch.setattr(PeerFeedConnection, "send_message", send_twice)
     monkeypatch.setattr(
         cluster.gateways[light.process].driver,
         "handle_round",
@@ -183,7 +183,7 @@ def test_settlement_of_a_cancelled_request_does_not_finish_its_retry(
     cluster.loop.run_for(2)
     assert len(retries) == 1
     assert not cluster.gateways[light.process].driver.requests
-    source = cluster.gateways[cluster.machines["gateway-0"].process]
+    source = cluster.archives[cluster.machines["gateway-0"].process]
     state = source.follower.ledger.requests.get_state(compute_request_key(TENANT_ID, "id"))
     assert isinstance(state, Outcome)
     assert state.settle_position is not None
@@ -195,7 +195,7 @@ def test_settlement_finishes_a_request_whose_binding_the_source_has_not_seen(clu
     for node in nodes:
         node.process.is_paused = True
     assert call_gateway(clients, light, "id", "text", wait_ms=0).get_status() == "pending"
-    cluster.gateways[source.process].archive._feed._origins.clear()
+    cluster.archives[source.process]._feed._parts.round_index._origins.clear()
     for node in nodes:
         node.process.resume()
     assert call_gateway(clients, light, "id", wait_ms=2_000).get_status() == "certified"

@@ -58,7 +58,7 @@ def test_repeated_erasure_does_not_report_an_unused_id(cluster, clients, light, 
     """The copy that the former source receives later would erase a new request with that ID."""
     if is_bound:
         call_gateway(clients, light, "id", "text")
-    source = cluster.gateways[light.process]._store._sources.call_target
+    source = cluster.gateways[light.process].store._sources.call_target
     cluster.loop.block_links([(light.name, source.name), (source.name, light.name)])
     erasure = cluster.frontends[light.process].erase_request(TENANT, "id")
     with nullcontext() if is_bound else pytest.raises(UnavailableError, match="former source"):
@@ -70,7 +70,7 @@ def test_public_log_and_status_are_served_while_the_beacon_is_down(cluster, clie
         return await_result(cluster, light, backend.perform_operation(operation, b""))
 
     backend = cluster.frontends[light.process]._backend
-    log = cluster.gateways[light.process]._store.log
+    log = cluster.gateways[light.process].store.log
     log.find_member_errors, log.latest_error = lambda: {"log-0": None}, None
     for signer in cluster.list_machines("signer")[:3]:
         signer.process.is_paused = True
@@ -112,7 +112,7 @@ def test_restarted_light_gateway_dials_the_latest_addresses(cluster, clients, li
     change_policy(cluster, gateways=(first, replace(second, peer_address="moved.invalid:1"), own))
     light.process.crash()
     addresses = set()
-    monkeypatch.setattr("venire.gateway.source.connections.dial_peer", record_address)
+    monkeypatch.setattr("venire.gateway.source.selection.dial_peer", record_address)
     cluster.start_machine(light)
     cluster.loop.run_for(1)
     assert addresses == {first.peer_address, "moved.invalid:1"}

@@ -16,7 +16,7 @@ from tests.gateway.test_tenant_directory import (
     store_tenant,
 )
 from tests.simulation.clients import TENANT
-from venire.archive.feed_server import _FeedConnection
+from venire.archive.feed_connection import PeerFeedConnection
 from venire.feed.messages import TenantsProof
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol import ed25519
@@ -77,14 +77,14 @@ def change_keys(cluster, api_keys):
 
 def alter_proofs(monkeypatch, alter_proof, *, names=("gateway-0",)):
     """Pass each proof of the gateways `names` through `alter_proof`, which may return None."""
-    send_message = _FeedConnection.send_message
+    send_message = PeerFeedConnection.send_message
 
     def send_altered(connection, message):
         if isinstance(message, TenantsProof) and connection.transport.process.name in names:
             message = alter_proof(message)
         return message is None or send_message(connection, message)
 
-    monkeypatch.setattr(_FeedConnection, "send_message", send_altered)
+    monkeypatch.setattr(PeerFeedConnection, "send_message", send_altered)
 
 
 def replay_tenants(monkeypatch, row):
@@ -217,8 +217,8 @@ def test_light_gateway_ignores_a_forged_file_after_the_import(monkeypatch):
 
 
 def get_tenants_row(cluster):
-    gateway = cluster.gateways[cluster.machines["gateway-0"].process]
-    return gateway.follower.get_records()[TENANTS_RECORD_KEY]
+    archive = cluster.archives[cluster.machines["gateway-0"].process]
+    return archive.follower.get_records()[TENANTS_RECORD_KEY]
 
 
 def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed():

@@ -12,7 +12,7 @@ def wait_for_roster_size(cluster, roster_size):
     def check_registrars():
         for gateway in cluster.gateways.values():
             registrar = gateway.registrar
-            links = map(registrar.links.get, gateway.follower.ledger.membership.epoch.roster)
+            links = map(registrar.links.get, gateway.store.get_epoch().roster)
             expected_count = sum(bool(link and link.model_ids) for link in links)
             assert registrar.count_serving_nodes(cluster.keys.model_id) == expected_count
         return cluster.read_header().roster_size == roster_size
@@ -61,7 +61,7 @@ def test_rejoin_is_appended_only_with_a_valid_signature(cluster, monkeypatch, is
         monkeypatch.setattr(
             node, "sign_rejoin", lambda _, join, **fields: sign_rejoin(7, join, **fields)
         )
-    ledger = next(iter(cluster.gateways.values())).follower.ledger
+    ledger = next(iter(cluster.archives.values())).follower.ledger
     first_position = ledger.position
     cluster.start_machine(machine)
     cluster.loop.run_for(8)

@@ -48,8 +48,8 @@ def bind_requests(cluster, tenants):
 
 
 def read_erased_mask(cluster, position):
-    gateway = cluster.gateways[cluster.machines["gateway-1"].process]
-    return gateway.follower.ledger.get_erased_mask(position)
+    archive = cluster.archives[cluster.machines["gateway-1"].process]
+    return archive.follower.ledger.get_erased_mask(position)
 
 
 def test_gateway_without_the_log_delays_a_sweep_only_once(cluster):

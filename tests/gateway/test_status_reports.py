@@ -12,7 +12,7 @@ import pytest
 from tests.gateway.test_diagnosis import FakeGateway
 from tests.gateway.test_tenant_directory import start_network
 from venire.feed.interface import OutcomeCounts
-from venire.feed.peer_errors import NO_RESPONSE
+from venire.feed.messages import NO_RESPONSE
 from venire.gateway.monitoring import status
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service
 from venire.gateway.monitoring.health import Health
@@ -28,6 +28,7 @@ from venire.transport.authority import (
     issue_certificate,
     issue_tls_files,
 )
+from venire.transport.tls import get_peer_expiry_time_s
 
 CHILD_ERROR = "a child process of the gateway is not responding"
 
@@ -69,7 +70,7 @@ def parts(gateway, monkeypatch):
     parts.health.find_readiness_error.return_value = None
     parts.store.get_api_ports.return_value = {}
     parts.store.log.get_member_transports.return_value = {}
-    parts.store.get_peer_transports.return_value = {}
+    parts.store.get_peer_expiry_times.return_value = {}
     parts.authority = create_authority()
     parts.tls = issue_tls_files(parts.authority, gateway.directory, role="gateway", name="own")
     parts.reporter = status.StatusReporter(
@@ -251,7 +252,7 @@ def test_expiring_certificate_is_a_warning(parts, name, day_count, expected_text
         )
         parts.tls.certificate_path.write_text(certificate_pem)
     elif name == "signer":
-        parts.store.get_peer_transports.return_value = {name: transport}
+        parts.store.get_peer_expiry_times.return_value = {name: get_peer_expiry_time_s(transport)}
     else:
         parts.store.log.get_member_transports.return_value = {name: transport}
     overview = parts.reporter.build_overview(None)
@@ -262,11 +263,11 @@ def test_expiring_certificate_is_a_warning(parts, name, day_count, expected_text
 
 def test_gateways_learn_the_client_ports_of_each_other():
     with start_network(3) as (cluster, _):
-        stores = [gateway._store for gateway in cluster.gateways.values()]
+        stores = [gateway.store for gateway in cluster.gateways.values()]
         for port, store in enumerate(stores, 9000):
             store._api_port = port
         cluster.loop.run_for(1)
         expected_ports = {store.name: port for port, store in enumerate(stores, 9000)}
         assert len(expected_ports) == 3
         for process, gateway in cluster.gateways.items():
-            assert process.context.run(gateway._store.get_api_ports) == expected_ports
+            assert process.context.run(gateway.store.get_api_ports) == expected_ports

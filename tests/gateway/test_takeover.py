@@ -7,6 +7,7 @@ from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LOG_NAME
 from venire.archive.follower import Follower
 from venire.archive.takeover import Takeover
+from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.entries import Accept, Settle, decode_record
 from venire.protocol.messages import Task
 
@@ -139,18 +140,18 @@ def test_gateway_that_falsely_reports_serving_is_passed_over(
 
 
 def test_slow_pool_delays_the_takeover_from_a_live_gateway(cluster, clients, monkeypatch):
-    async def delay_settlement(follower, entry, payload=b""):
+    async def delay_settlement(store, entry, payload=b""):
         await asyncio.sleep(1.5 * isinstance(entry, Settle))
-        return await append_entry(follower, entry, payload)
+        return await append_entry(store, entry, payload)
 
-    (first, second, _), append_entry = cluster.list_machines("gateway"), Follower.append_entry
-    monkeypatch.setattr(Follower, "append_entry", delay_settlement)
+    (first, second, _), append_entry = cluster.list_machines("gateway"), RemoteStore.append_entry
+    monkeypatch.setattr(RemoteStore, "append_entry", delay_settlement)
     for index in range(4):
         clients.wait_for_results([clients.start_operation(second, f"slow-{index}", "text")])
     submit_without_tasks(cluster, clients, first, deadline_ms=14_000)
     cluster.loop.run_for(5)
     assert not cluster.gateways[second.process].driver.requests
-    assert len(cluster.gateways[second.process].follower.ledger.requests.pending) == 12
+    assert len(cluster.archives[second.process].follower.ledger.requests.pending) == 12
     assert_all_certified(clients, second, wait_ms=9_000)
 
 
@@ -177,7 +178,7 @@ def execute_one_at_a_time(cluster, clients, monkeypatch, *, request_count, deadl
 
 def count_pending_requests(cluster):
     return len(
-        cluster.gateways[cluster.machines["gateway-1"].process].follower.ledger.requests.pending
+        cluster.archives[cluster.machines["gateway-1"].process].follower.ledger.requests.pending
     )
 
 

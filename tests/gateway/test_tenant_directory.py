@@ -168,7 +168,7 @@ def test_retirement_restores_a_rate_limit_that_the_gateway_exhausted():
 
 def test_gateway_can_falsify_only_the_usage_that_is_reported_under_its_name():
     def replace_records():
-        rows = cluster.gateways[first.process].follower.get_records()
+        rows = cluster.archives[first.process].follower.get_records()
         keyring = Keyring(cluster.keys.gateway_secret, bytes)
         value = msgspec.msgpack.encode(UsageRecord(month, {TENANT.tenant_id: (900, 900)}))
         version = rows[key].version + 1 if key in rows else 1
@@ -178,7 +178,7 @@ def test_gateway_can_falsify_only_the_usage_that_is_reported_under_its_name():
         append_entry(cluster, entry)
 
     def build_report():
-        [row] = gateway.archive._usage.build_report([TENANT]).usage
+        [row] = cluster.archives[first.process]._usage.build_report([TENANT]).usage
         return row
 
     with start_network(3) as (cluster, clients):

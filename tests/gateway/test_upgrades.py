@@ -17,7 +17,7 @@ from venire.feed.messages import LedgerHeartbeat, LightHeartbeat
 from venire.feed.upgrades import OLD_PEER_DETAIL, OLD_RULES_DETAIL
 from venire.gateway.admission.binder import build_accept
 from venire.gateway.admission.inputs import build_request
-from venire.gateway.source import connections
+from venire.gateway.source import connection
 from venire.protocol.entries import Commit, decode_record, encode_record
 from venire.protocol.limits import RULES_VERSION
 from venire.protocol.requests import compute_request_key
@@ -73,7 +73,7 @@ def test_network_under_rules_version_1_serves_again_after_its_upgrade():
 def test_status_names_a_gateway_of_an_earlier_release(message_type, name):
     with start_network(RULES_VERSION) as (cluster, _):
         process = cluster.machines["gateway-0"].process
-        find_peer_errors = cluster.gateways[process].follower.find_peer_errors
+        find_peer_errors = cluster.archives[process].follower.find_peer_errors
         assert process.context.run(find_peer_errors)[name] is None
         cluster.loop.intercept_messages(
             message_type, lambda _, __, message: [replace(message, supports_queries=False)]
@@ -83,7 +83,7 @@ def test_status_names_a_gateway_of_an_earlier_release(message_type, name):
 
 
 def test_light_gateway_refuses_a_source_of_an_earlier_release(monkeypatch):
-    monkeypatch.setattr(connections, "logger", logger := MagicMock())
+    monkeypatch.setattr(connection, "logger", logger := MagicMock())
     with start_network(RULES_VERSION) as (cluster, clients):
         cluster.loop.intercept_messages(
             LedgerHeartbeat, lambda _, __, message: [replace(message, supports_lookups=False)]

@@ -31,7 +31,7 @@ def network():
 
 def read_usage(cluster, name):
     async def build_report():
-        return cluster.gateways[process].archive._usage.build_report([TENANT])
+        return cluster.archives[process]._usage.build_report([TENANT])
 
     process = cluster.machines[name].process
     task = process.start_task(build_report())
@@ -261,7 +261,7 @@ def test_gateway_publishes_while_another_stays_down(network):
 def test_request_that_is_erased_during_a_short_partition_of_the_source_counts(network):
     cluster, clients = network
     first_count, light = read_request_count(cluster), cluster.machines["gateway-2"]
-    source = cluster.gateways[light.process]._store._sources.selected.name
+    source = cluster.gateways[light.process].store._sources.selected.name
     other = cluster.machines["gateway-1" if source == "gateway-0" else "gateway-0"].process
     names = [LOG_NAME, *cluster.machines.keys() - {source}]
     links = [link for name in sorted(names) for link in permutations((source, name))]
@@ -373,7 +373,7 @@ def restart_with_paused_scan(network, monkeypatch):
     monkeypatch.setattr(UnpublishedUsage, "run", run_after_pause)
     cluster.start_machine(machine)
     assert cluster.loop.run_until(lambda: machine.process in cluster.gateways, timeout_s=10)
-    follower = cluster.gateways[machine.process].follower
+    follower = cluster.archives[machine.process].follower
     assert cluster.loop.run_until(lambda: follower._has_caught_up, timeout_s=10)
     return is_paused.clear
 

@@ -96,7 +96,7 @@ def test_node_that_left_while_half_of_the_ledger_gateways_are_down_returns():
 
 def test_true_absence_ends_no_node_that_is_not_leaving():
     def reject_node(source, destination, update):
-        ledger = cluster.gateways[source].follower.ledger
+        ledger = cluster.archives[source].follower.ledger
         return [replace(update, status="left", roster=ledger.membership.epoch.keys_by_index)]
 
     with SimulatedCluster(gateway_count=2) as cluster:

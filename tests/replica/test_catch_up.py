@@ -127,7 +127,7 @@ def test_paused_gateway_installs_rounds_and_answers_its_clients(cluster, clients
         links := [(name, machine.name) for name in cluster.machines if "node" in name]
     )
     operation = clients.start_operation(machine, "paused", "text")
-    ledger = cluster.gateways[cluster.machines["gateway-1"].process].follower.ledger
+    ledger = cluster.archives[cluster.machines["gateway-1"].process].follower.ledger
     assert cluster.loop.run_until(lambda: ledger.requests.pending, timeout_s=5)
     machine.process.is_paused = True
     cluster.loop.unblock_links(links)

@@ -48,7 +48,7 @@ def test_replica_of_the_other_role_is_polled_less_often_until_it_fails_to_answer
         return [poll]
 
     def is_signer_down():
-        get_live_peers = cluster.gateways[process].follower.peers.get_live_peers
+        get_live_peers = cluster.archives[process].follower.peers.get_live_peers
         return "signer-0" not in process.context.run(get_live_peers)
 
     counts, process = Counter(), cluster.machines["gateway-0"].process

@@ -33,7 +33,7 @@ def test_failed_snapshot_ends_only_the_backup(cluster):
 def test_snapshot_delays_purges_for_a_bounded_time(cluster):
     machine = cluster.machines["gateway-0"]
     machine.store.purge_in_thread = purge = AsyncMock()
-    erasures = cluster.gateways[machine.process].follower.ledger.erasures
+    erasures = cluster.archives[machine.process].follower.ledger.erasures
     connection = request_snapshot(cluster)
     erasures.needs_purge = True
     purge.reset_mock()
@@ -64,7 +64,7 @@ def test_incomplete_purge_is_repeated_until_it_succeeds(cluster, has_backup):
     machine.store.purge_in_thread = purge = AsyncMock(
         side_effect=[IncompletePurgeError("failed")] * 2 + [None]
     )
-    cluster.gateways[machine.process].follower.ledger.erasures.needs_purge = True
+    cluster.archives[machine.process].follower.ledger.erasures.needs_purge = True
     if has_backup:
         request_snapshot(cluster)
     cluster.loop.run_for(55)

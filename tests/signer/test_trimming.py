@@ -61,8 +61,8 @@ def test_accept_with_an_empty_payload_is_trimmed(cluster, monkeypatch, has_store
     position = cluster.log.get_end_position()
     cluster.loop.run_for(1)
     if has_stored_gap:  # As release 0.2.0 left it.
-        for gateway in cluster.gateways.values():
-            ledger = gateway.follower.ledger
+        for archive in cluster.archives.values():
+            ledger = archive.follower.ledger
             ledger.tables.payload_gaps[position] = ledger.header.round
     assert cluster.loop.run_until(lambda: cluster.log.trimmed_position > position, timeout_s=40)
 

@@ -19,7 +19,7 @@ from tests.support.connections import ScriptedConnection
 from tests.support.keys import NetworkKeys, NodeKeys
 from venire.cluster.dishonest import create_dishonest_node
 from venire.gateway.config import GatewayConfig
-from venire.gateway.main import run_gateway
+from venire.gateway_launcher import run_gateway
 from venire.ledger.schema import Tables
 from venire.log.config import LogClientConfig
 from venire.node.config import Identity, NodeConfig
@@ -60,8 +60,9 @@ class SimulatedCluster:
         self.loop = NetworkLoop(seed, mean_latency_s=mean_latency_s)
         self.log = LogService(self.loop)
         self.machines = {}
-        # By process: its `Gateway`, and a `RequestClient` that clients call instead of HTTP.
+        # By process: its `Gateway`, its `Archive`, and a `RequestClient` in place of HTTP.
         self.gateways = {}
+        self.archives = {}
         self.frontends = {}
         self.cpu_time_s = 0.0
         self._is_real = is_real

@@ -9,17 +9,18 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import venire.cluster.dishonest.node
-import venire.gateway.main
+import venire.gateway_launcher
 import venire.signer.main  # noqa: F401 (`substitute` reaches only imported modules)
 from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LogConnection
 from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.substitution import substitute
+from venire.archive.archive import Archive
+from venire.archive.main import end_with_parent
 from venire.feed import calls as messages
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.server import open_api_sockets, serve_api
-from venire.gateway.ledger_gateway import LedgerGateway
-from venire.gateway.light_gateway import LightGateway
+from venire.gateway.gateway import Gateway
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient
 from venire.model.weights import read_shipped_model_id
@@ -90,9 +91,9 @@ def simulate_environment(cluster, *, is_real):
 
     cluster.frontends = {}
 
-    def publish_gateway(gateway_type, *arguments):
-        gateway = cluster.gateways[CURRENT_PROCESS.get()] = gateway_type(*arguments)
-        return gateway
+    def publish_instance(instances, instance_type, *arguments):
+        instance = instances[CURRENT_PROCESS.get()] = instance_type(*arguments)
+        return instance
 
     async def publish_frontend(backend, *arguments):
         await backend.settings_event.wait()
@@ -134,8 +135,9 @@ def simulate_environment(cluster, *, is_real):
                 (RocksStore, lambda directory: cluster.open_store(CURRENT_PROCESS.get())),
                 (open_server_sockets, cluster.loop.open_server_sockets),
                 (LogClient, connect_log),
-                (LedgerGateway, partial(publish_gateway, LedgerGateway)),
-                (LightGateway, partial(publish_gateway, LightGateway)),
+                (Gateway, partial(publish_instance, cluster.gateways, Gateway)),
+                (Archive, partial(publish_instance, cluster.archives, Archive)),
+                (end_with_parent, _do_nothing),
                 (messages.logger, SimpleNamespace(error=record_logged_defect)),
                 (serve_api, publish_frontend),
                 (open_api_sockets, lambda *arguments, **options: []),

@@ -70,7 +70,11 @@ def test_root_cannot_run_a_process_on_the_data_of_the_service(
     shared_cluster, service_directory, monkeypatch, name, options, file_name
 ):
     role, run_process = name.split("-")[0], Mock()
-    for target in ("log.member.run_member", "signer.main.run_signer", "gateway.main.run_gateway"):
+    for target in (
+        "log.member.run_member",
+        "signer.main.run_signer",
+        "gateway_launcher.run_gateway",
+    ):
         monkeypatch.setattr(f"venire.{target}", run_process)
     arguments = f"{role} --config {shared_cluster.layout.get_config_path(name)} {options}"
     arguments += f" --set data_directory={service_directory}/data"
@@ -90,7 +94,11 @@ def test_root_cannot_run_a_process_whose_data_is_lost(
     shared_cluster, service_directory, monkeypatch, name, relative_path
 ):
     role, run_process = name.split("-")[0], Mock()
-    for target in ("log.member.run_member", "signer.main.run_signer", "gateway.main.run_gateway"):
+    for target in (
+        "log.member.run_member",
+        "signer.main.run_signer",
+        "gateway_launcher.run_gateway",
+    ):
         monkeypatch.setattr(f"venire.{target}", run_process)
     field = "state_directory" if role == "log" else "data_directory"
     arguments = f"{role} --config {shared_cluster.layout.get_config_path(name)}"
@@ -102,7 +110,7 @@ def test_root_cannot_run_a_process_whose_data_is_lost(
 def test_root_keeps_running_its_own_store_in_the_directory_of_another_user(
     shared_cluster, service_directory, monkeypatch
 ):
-    monkeypatch.setattr("venire.gateway.main.run_gateway", run_process := Mock())
+    monkeypatch.setattr("venire.gateway_launcher.run_gateway", run_process := Mock())
     (service_directory / "store").mkdir()
     config_path = shared_cluster.layout.get_config_path("gateway-0")
     run_command(f"gateway --config {config_path} --set data_directory={service_directory}")

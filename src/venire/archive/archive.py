@@ -1,116 +1,140 @@
 """Assembles the parts that keep the ledger and serve it to gateways."""
 
-from collections.abc import Collection, Mapping
-from typing import Protocol
+import asyncio
+from pathlib import Path
 
 from venire.archive.erasure.eraser import Eraser
 from venire.archive.erasure.unbound_keys import UnboundKeyFinder
+from venire.archive.feed_connection import FeedParts
 from venire.archive.feed_server import FeedServer
 from venire.archive.follower import Follower
+from venire.archive.local_connection import LocalFeedConnection
 from venire.archive.operations import LedgerOperations
 from venire.archive.reads.answers import AnswerReader
 from venire.archive.reads.barriers import LedgerReads
-from venire.archive.takeover import AdoptedRequest, ScheduledRequest, Takeover
+from venire.archive.reads.queue import ReadQueue
+from venire.archive.round_index import RoundIndex
+from venire.archive.takeover import Takeover
 from venire.archive.usage import UsageMeter
-from venire.feed.calls import Call, Caller
-from venire.feed.interface import RoundUpdate
+from venire.feed import calls
+from venire.feed.errors import ForbiddenError
+from venire.feed.records import SharedRecords
 from venire.feed.tenant_directory import TenantDirectory
 from venire.replica.config import ReplicaConfig
 from venire.replica.messages import ErasedUsage, FindUnboundKeys, ListErasedUsage, UnboundKeys
+from venire.replica.peers import InboundPeer
 from venire.replica.pools import VerifierPools
-from venire.runtime import BackgroundTasks, run_together
-from venire.tenancy.keyring import Keyring
+from venire.runtime import BackgroundTasks, run_until_first
+from venire.tenancy.secret_file import SecretFile
 
 
-class Host(Protocol):
-    """All that an archive needs of the gateway in whose process it runs, once both run."""
+class ArchiveConfig(ReplicaConfig, frozen=True, kw_only=True):
+    """The part of a gateway's configuration that its archive needs."""
 
-    tenant_directory: TenantDirectory
-
-    def handle_call(self, caller: Caller, call: Call) -> None:
-        """Serve a light gateway's call like one of a frontend."""
-
-    def find_unbound_keys(self, request_keys: Collection[bytes]) -> set[bytes]:
-        """Return those of `request_keys` that the gateway may still bind."""
-
-    def take_read_token(self, tenant_id: bytes) -> None: ...
+    secret_path: Path
+    tenants_path: Path | None
 
 
 class Archive:
-    def __init__(
-        self,
-        config: ReplicaConfig,
-        pools: VerifierPools,
-        keyring: Keyring,
-        host: Host,
-        *,
-        api_port: int,
-    ) -> None:
-        self._host = host
+    def __init__(self, config: ArchiveConfig, pools: VerifierPools) -> None:
+        self._secret_file = SecretFile(config.secret_path, config.tls.key_path)
+        keyring = self._secret_file.keyring
         self._tasks = BackgroundTasks()
-        follower = Follower(config, pools, api_port=api_port, answer_query=self._answer_query)
+        follower = self.follower = Follower(config, pools, self._handle_gateway_query)
+        self._secret_file.apply_policy(follower.get_epoch().policy)
+        self._tenant_directory = TenantDirectory(
+            follower,
+            SharedRecords(follower, keyring),
+            keyring,
+            genesis=follower.ledger.genesis,
+            tenants_path=config.tenants_path,
+            has_ledger=True,
+        )
+        self._tenant_directory.update()
         reader = AnswerReader(follower.ledger, keyring)
-        self.follower = follower
-        self.reads = LedgerReads(follower, reader, self._tasks)
+        self._reads = LedgerReads(follower, reader, self._tasks)
+        self._read_queue = ReadQueue(follower.ledger, self._reads)
         self._eraser = Eraser(follower, keyring)
         self._usage = UsageMeter(follower, keyring)
         self._takeover = Takeover(config.name, follower.ledger, reader)
-        self._feed = FeedServer(follower, self.reads, self._takeover, host, self.get_erased_round)
-        self._key_finder = UnboundKeyFinder(follower, self._feed, host.find_unbound_keys)
-        self.operations = LedgerOperations(
+        parts = FeedParts(
+            follower, RoundIndex(follower), self._takeover, self._reads, self._handle_call
+        )
+        self._local = LocalFeedConnection(parts)
+        self._feed = FeedServer(parts, self._local, self._get_erased_round)
+        self._key_finder = UnboundKeyFinder(follower, self._feed)
+        self._operations = LedgerOperations(
             follower,
             self._eraser,
             self._usage,
-            lambda: host.tenant_directory.tenants,
+            self._tenant_directory,
             may_be_held=self._key_finder.may_be_held,
-            take_read_token=host.take_read_token,
         )
 
-    async def run(self) -> None:
-        """Runs inside `follower.run`."""
-        await run_together(
+    async def run(self, transport: asyncio.BaseTransport) -> None:
+        """Serve until the gateway at the other end of `transport` stops, and close the store."""
+        transport.set_protocol(self._local)
+        self._local.connection_made(transport)
+        await run_until_first(self._run_parts(), self._wait_for_stop())
+
+    async def _wait_for_stop(self) -> None:
+        await self._local.stop_event.wait()
+
+    async def _run_parts(self) -> None:
+        await self.follower.run(
             self._tasks.run(),
+            self._follow_rounds(),
+            self.follower.lease.run(),
             self.follower.append_barriers(),
             self.follower.monitor_catch_up(),
+            self._read_queue.run(),
             self._eraser.reseal_payloads(),
-            self._eraser.erase_expired_requests(self._host.tenant_directory),
+            self._eraser.erase_expired_requests(self._tenant_directory),
             self._feed.run(),
+            self._local.membership.run(),
             self._key_finder.run(),
             self._usage.run(),
         )
 
-    def handle_round(
-        self, update: RoundUpdate, scheduled: Mapping[bytes, ScheduledRequest]
-    ) -> list[bytes]:
-        """Return the keys in `scheduled` that another gateway or another input bound first."""
-        self._usage.handle_round(update)
-        self._feed.handle_round(update)
-        self.reads.handle_round(update)
-        return self._takeover.handle_round(update.completed, scheduled)
+    async def _follow_rounds(self) -> None:
+        async for update in self.follower.follow_rounds():
+            self._secret_file.apply_policy(self.follower.get_epoch().policy)
+            self._feed.handle_round(update)
+            self._tenant_directory.update()
+            self._local.membership.handle_round()
+            self._usage.handle_round(update)
+            self._reads.handle_round(update)
+            self._takeover.handle_round(update.completed)
 
-    def adopt_requests(
-        self,
-        scheduled: Mapping[bytes, ScheduledRequest],
-        *,
-        served_model_ids: Collection[bytes],
-        is_congested: bool,
-    ) -> list[AdoptedRequest]:
-        """Return the pending requests that the gateway must add to `scheduled`."""
-        if not self.follower.can_write():
-            self._takeover.pause_tracking()
-            return []
-        return self._takeover.adopt_requests(
-            scheduled,
-            serving_reports=self.follower.get_serving_reports(),
-            served_model_ids=served_model_ids,
-            is_congested=is_congested,
-        )
-
-    def get_erased_round(self) -> int | None:
+    def _get_erased_round(self) -> int | None:
         """Without a lease, an archive cannot erase, so the operator does not wait for it."""
         return self._eraser.erased_round if self.follower.lease.is_valid() else None
 
-    def _answer_query(self, query: FindUnboundKeys | ListErasedUsage) -> UnboundKeys | ErasedUsage:
+    def _handle_call(
+        self, caller: calls.Caller, call: calls.Read | calls.Cancel | calls.Perform
+    ) -> None:
+        if isinstance(call, calls.Read):
+            self._read_queue.add_read(caller, call)
+        elif isinstance(call, calls.Cancel):
+            self._read_queue.cancel_read(caller, call)
+        else:
+            self._tasks.start(calls.answer_call(caller, call, self._perform_operation))
+
+    async def _perform_operation(self, operation: calls.Operation, is_authenticated: bool) -> bytes:
+        if not isinstance(operation, calls.StoreOperation):
+            raise ForbiddenError(f"an archive does not perform {type(operation).__name__}")
+        return await self._operations.perform_operation(
+            operation, is_authenticated=is_authenticated
+        )
+
+    def _handle_gateway_query(
+        self, peer: InboundPeer, query: FindUnboundKeys | ListErasedUsage
+    ) -> None:
         if isinstance(query, ListErasedUsage):
-            return ErasedUsage(self._usage.list_erased_rows())
-        return UnboundKeys(tuple(sorted(self._host.find_unbound_keys(query.request_keys))))
+            peer.send_message(ErasedUsage(self._usage.list_erased_rows()))
+        else:
+            self._tasks.start(self._forward_query(peer, query))
+
+    async def _forward_query(self, peer: InboundPeer, query: FindUnboundKeys) -> None:
+        """A gateway that does not answer may hold any key."""
+        peer.send_message(await self._local.send_query(query) or UnboundKeys(query.request_keys))

@@ -1,4 +1,4 @@
-"""A gateway's replica. It applies only signed rounds, so all that it holds may be served."""
+"""An archive's replica. It applies only signed rounds, so all that it holds may be served."""
 
 import asyncio
 import logging
@@ -7,17 +7,17 @@ import secrets
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import suppress
-from typing import Final
+from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
 from venire.archive.erasure.round_ages import RoundAges
+from venire.archive.peer_errors import SignerMonitor, find_gateway_errors
 from venire.clock import RemoteClock
 from venire.feed.errors import UnavailableError
 from venire.feed.interface import OutcomeCounts, RoundUpdate
 from venire.feed.lease import LEASE_WAIT_S, Lease
 from venire.feed.messages import LightHeartbeat
-from venire.feed.peer_errors import SignerMonitor, find_gateway_errors
 from venire.feed.upgrades import OLD_PEER_DETAIL, has_old_rules
 from venire.ledger.freshness import ReadingBaseline
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
@@ -31,7 +31,6 @@ from venire.protocol.limits import MAX_GATEWAY_COUNT
 from venire.protocol.merkle import MerkleTree
 from venire.replica.config import ReplicaConfig
 from venire.replica.messages import (
-    ErasedUsage,
     FindUnboundKeys,
     ListErasedUsage,
     OpenFeed,
@@ -39,7 +38,6 @@ from venire.replica.messages import (
     Query,
     Share,
     Status,
-    UnboundKeys,
 )
 from venire.replica.peers import InboundPeer
 from venire.replica.pools import VerifierPools
@@ -56,22 +54,22 @@ _MAX_BARRIER_GAP_S: Final = 0.1
 # this long, and a request that was bound then would look older than it is.
 _LOG_TIME_TIMEOUT_S: Final = 5.0
 
+_QueryHandler: TypeAlias = Callable[[InboundPeer, FindUnboundKeys | ListErasedUsage], None]
+
 
 class Follower(Replica):
     def __init__(
         self,
         config: ReplicaConfig,
         pools: VerifierPools,
-        *,
-        api_port: int = 0,
-        answer_query: Callable[[FindUnboundKeys | ListErasedUsage], UnboundKeys | ErasedUsage]
-        | None = None,
+        handle_gateway_query: _QueryHandler | None = None,
     ) -> None:
-        """`answer_query` serves the other gateways, and `api_port` is reported to them."""
         super().__init__(config, pools)
+        self._handle_gateway_query = handle_gateway_query
+        # As its own gateway last reported them.
         self.is_serving = False
-        self._api_port = api_port
-        self._answer_query = answer_query
+        self.api_port = 0
+        self.needs_restart = False
         self.lease = Lease(self.log)
         # The light gateways that have just connected, and the latest heartbeat of the live ones.
         self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue(MAX_GATEWAY_COUNT)
@@ -93,7 +91,7 @@ class Follower(Replica):
         return replace(
             super().get_status(),
             is_serving=self.is_serving,
-            api_port=self._api_port,
+            api_port=self.api_port,
             supports_queries=True,
         )
 
@@ -149,7 +147,7 @@ class Follower(Replica):
 
     def get_api_ports(self) -> dict[str, int]:
         reports = self._get_gateway_reports().items()
-        return {name: report.api_port for name, report in reports} | {self.name: self._api_port}
+        return {name: report.api_port for name, report in reports} | {self.name: self.api_port}
 
     def _get_gateway_reports(self) -> dict[str, Status | LightHeartbeat]:
         return {**self.get_gateway_statuses(), **self.light_statuses}
@@ -253,6 +251,9 @@ class Follower(Replica):
             raise UnavailableError("log time is stale") from None
         self._log_second_time_s = self._loop.time()
 
+    def _restart_process(self) -> None:
+        self.needs_restart = True  # The command is that of the gateway, which restarts both.
+
     def _handle_share(self, signer_name: str, share: Share) -> None:
         self._signer_monitor.record_share(signer_name, self._loop.time())
         super()._handle_share(signer_name, share)
@@ -265,9 +266,9 @@ class Follower(Replica):
         elif (
             isinstance(query, FindUnboundKeys | ListErasedUsage)
             and peer.role == "gateway"
-            and self._answer_query
+            and self._handle_gateway_query
         ):
-            peer.send_message(self._answer_query(query))
+            self._handle_gateway_query(peer, query)
         else:
             super()._handle_query(peer, query)
 

@@ -1,9 +1,10 @@
 """Performs the operations that need the ledger, within a share of the loop."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from typing import Final
 
 import msgspec
+from prometheus_client import CollectorRegistry, generate_latest
 
 from venire.archive.erasure.eraser import Eraser
 from venire.archive.erasure.tombstones import is_tombstone
@@ -14,10 +15,12 @@ from venire.archive.usage import UsageMeter
 from venire.cpu_budget import CpuBudget
 from venire.feed import calls as messages
 from venire.feed.errors import ConflictError, ForbiddenError, UnavailableError
+from venire.feed.read_limits import ReadLimits
+from venire.feed.tenant_directory import TenantDirectory
 from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
 from venire.protocol.limits import MAX_RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
-from venire.tenancy.tenants import Tenant
+from venire.replica.metrics import register_replica_metrics
 from venire.transport.tls import TlsError
 
 _YEARLY_RISK_BUDGET: Final = 1e-6
@@ -29,17 +32,18 @@ class LedgerOperations:
         follower: Follower,
         eraser: Eraser,
         usage: UsageMeter,
-        get_tenants: Callable[[], Sequence[Tenant]],
+        tenant_directory: TenantDirectory,
         *,
         may_be_held: Callable[[bytes], Awaitable[bool]],
-        take_read_token: Callable[[bytes], None],
     ) -> None:
         self._follower = follower
         self._eraser = eraser
         self._usage = usage
-        self._get_tenants = get_tenants
+        self._tenant_directory = tenant_directory
         self._may_be_held = may_be_held
-        self._take_read_token = take_read_token
+        self._tombstone_limits = ReadLimits(tenant_directory)
+        self._registry = CollectorRegistry()
+        register_replica_metrics(follower, self._registry, process_namespace="venire_archive")
         self._usage_budget = CpuBudget()
         self._public_log = PublicLog(follower)
         # Separate, so that anonymous callers cannot delay the epoch records that clients need.
@@ -57,6 +61,9 @@ class LedgerOperations:
             case messages.GetNetworkStatus():
                 async with cpu_slice:
                     return self._describe_network()
+            case messages.GetLedgerMetrics():
+                async with cpu_slice:
+                    return generate_latest(self._registry)
             case messages.GetRevocations():
                 async with cpu_slice:
                     return RevocationLists(self._follower.peers.revocations.encode_pem())
@@ -68,7 +75,7 @@ class LedgerOperations:
                 await self._usage.wait_for_scan()
                 await self._usage.recover_erased_rows()
                 async with self._usage_budget.acquire_slice(is_busy=True):
-                    tenants = self._get_tenants()
+                    tenants = self._tenant_directory.tenants
                     return self._usage.build_report(
                         [item for item in tenants if operation.tenant_id in (None, item.tenant_id)]
                     )
@@ -105,7 +112,8 @@ class LedgerOperations:
         get_state = self._follower.ledger.requests.get_state
         if get_state(operation.request_key) is None:
             if await self._may_be_held(operation.request_key):
-                self._take_read_token(operation.tenant_id)  # Each tombstone enlarges the ledger.
+                # Each tombstone enlarges the ledger.
+                self._tombstone_limits.take_token(operation.tenant_id)
                 await self._eraser.append_tombstone(operation.request_key)
             else:  # A gateway may have bound it just before the query.
                 await self._follower.wait_for_barrier()

@@ -14,16 +14,15 @@ from dataclasses import dataclass
 from hashlib import sha256
 from operator import itemgetter
 from statistics import median
-from typing import Final, NamedTuple, Protocol
+from typing import Final
 
 from venire.archive.reads.answers import AnswerReader
 from venire.errors import VenireError
+from venire.feed.local import AdoptedRequest
 from venire.ledger.ledger import CompletedRound, Ledger
-from venire.ledger.schema import PendingRequest
 from venire.protocol.entries import Accept, Settle
 from venire.protocol.header import Header
 from venire.protocol.limits import SETTLE_WINDOW_MS
-from venire.tenancy.inputs import Input
 
 # An honest gateway reports its own stall. One that claims to be serving may settle nothing for
 # this share of the time to an entry's earliest deadline, within these bounds.
@@ -40,22 +39,7 @@ _CHECK_DURATION_FACTOR: Final = 4
 _CHECK_SAMPLE_COUNT: Final = 5
 # Decrypting and queuing this many requests blocks the loop for about 10 ms.
 _MAX_ADOPTIONS_PER_CALL: Final = 1024
-_MAX_INSPECTIONS_PER_CALL: Final = 512
-
-
-class ScheduledRequest(Protocol):
-    """A request that this gateway executes."""
-
-    input_commitment: bytes
-    model_id: bytes
-
-
-class AdoptedRequest(NamedTuple):
-    key: bytes
-    stored: Input
-    origin: str
-    model_id: bytes
-    deadline_ms: int
+_MAX_INSPECTIONS_PER_CALL: Final = 1024
 
 
 @dataclass(slots=True, eq=False)
@@ -112,10 +96,7 @@ class Takeover:
         self._header = ledger.header
         self._is_stale = True
 
-    def handle_round(
-        self, completed: CompletedRound, scheduled: Mapping[bytes, ScheduledRequest]
-    ) -> list[bytes]:
-        """Return the keys in `scheduled` that another gateway or another input bound first."""
+    def handle_round(self, completed: CompletedRound) -> None:
         self._is_stale |= completed.header.round != self._header.round + 1
         self._header = header = completed.header
         requests = self._ledger.requests
@@ -129,12 +110,6 @@ class Takeover:
                 self._check_durations_ms.append(header.time_ms + SETTLE_WINDOW_MS - expiry_ms)
         if self._accepts and completed.finished_keys and not self._is_stale:
             self._record_progress(header)
-        return [
-            key
-            for key in filter(scheduled.__contains__, completed.bound_keys)
-            if (state := requests.pending.get(key))
-            and (state.gateway != self._name or not _is_bound_as(scheduled[key], state))
-        ]
 
     def pause_tracking(self) -> None:
         """Collect no entries until `adopt_requests`, which then reloads them from the ledger."""
@@ -146,13 +121,12 @@ class Takeover:
 
     def adopt_requests(
         self,
-        scheduled: Mapping[bytes, ScheduledRequest],
         *,
         serving_reports: Mapping[str, bool],
         served_model_ids: Collection[bytes],
         is_congested: bool,
     ) -> list[AdoptedRequest]:
-        """Return requests to add to `scheduled`. Call it periodically while the ledger is current.
+        """Return requests for the gateway. Call it periodically while the ledger is current.
 
         Another gateway's requests are adopted only for `served_model_ids`. If the whole pool is
         slow, no gateway serves, and so none slows it further by duplicates.
@@ -173,10 +147,10 @@ class Takeover:
             if not pending_keys.isdisjoint(accept.request_keys):
                 self._advance_owner(accept, serving_reports, served_model_ids, min_wait_ms)
                 # A payload that a peer omitted is fetched from another.
-                if accept.owner != self._name or payload_gaps.get(accept.position):
+                if not self._must_adopt(accept) or payload_gaps.get(accept.position):
                     self._rotation.append(accept)
                     continue
-                adopted += self._read_requests(accept, scheduled)
+                adopted += self._read_requests(accept)
             del self._accepts[accept.position]
             if len(adopted) >= _MAX_ADOPTIONS_PER_CALL:
                 break
@@ -189,6 +163,8 @@ class Takeover:
             entry = self._ledger.tables.entries[position].entry
             assert isinstance(entry, Accept)
             self._add_accept(position, entry)
+            # The gateway may have restarted. It skips the requests that it still executes.
+            self._accepts[position].is_abandoned = entry.gateway == self._name
         self._is_stale = False
 
     def _add_accept(self, position: int, entry: Accept) -> None:
@@ -237,6 +213,11 @@ class Takeover:
         )
         accept.owner, accept.assignment_time_ms = next(candidates, self._name), time_ms
 
+    def _must_adopt(self, accept: _OpenAccept) -> bool:
+        """The gateway already executes its own entries, unless it has lost their requests."""
+        is_owned = accept.owner == self._name
+        return is_owned and (accept.origin != self._name or self._has_timed_out(accept))
+
     def _has_timed_out(self, accept: _OpenAccept) -> bool:
         if accept.is_abandoned and accept.owner == accept.origin:
             return True
@@ -267,21 +248,13 @@ class Takeover:
         )
         return [accept.origin, *others]
 
-    def _read_requests(
-        self, accept: _OpenAccept, scheduled: Mapping[bytes, ScheduledRequest]
-    ) -> Iterator[AdoptedRequest]:
+    def _read_requests(self, accept: _OpenAccept) -> Iterator[AdoptedRequest]:
         for key in accept.request_keys:
             state = self._ledger.requests.pending.get(key)
             if state is None or state.accept_position != accept.position:
-                continue
-            if key in scheduled and _is_bound_as(scheduled[key], state):
                 continue
             try:
                 stored = self._reader.read_input(key, state)
             except VenireError:
                 continue  # The text is erased or unreadable, so the ledger refuses the request.
             yield AdoptedRequest(key, stored, accept.origin, state.model_id, state.deadline_ms)
-
-
-def _is_bound_as(request: ScheduledRequest, state: PendingRequest) -> bool:
-    return (request.input_commitment, request.model_id) == (state.input_commitment, state.model_id)

@@ -14,8 +14,8 @@ def command(config_path: Path, overrides: tuple[str, ...]) -> None:
     from venire.config import load_config
     from venire.deploy.ownership import check_service_user
     from venire.gateway.config import GatewayConfig
-    from venire.gateway.main import run_gateway
     from venire.gateway.source.addresses import SOURCES_FILE_NAME
+    from venire.gateway_launcher import run_gateway
     from venire.replica.config import STORE_DIRECTORY_NAME
 
     config = load_config(GatewayConfig, config_path, overrides)

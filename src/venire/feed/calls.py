@@ -1,6 +1,7 @@
-"""Messages between a gateway's frontends and its main process."""
+"""Messages between a gateway's frontends and its main process, which passes some to an archive."""
 
 import logging
+from collections.abc import Awaitable, Callable
 from typing import Final, Literal, Protocol, Self, TypeAlias
 
 from msgspec import Struct
@@ -158,8 +159,13 @@ class GetNetworkStatus(Message, frozen=True):
     pass
 
 
+class GetLedgerMetrics(Message, frozen=True):
+    """Returns Prometheus text. Only a gateway's own archive gets it."""
+
+
 StoreOperation: TypeAlias = (
-    GetNetworkStatus
+    GetLedgerMetrics
+    | GetNetworkStatus
     | GetUsage
     | ListUsageWrites
     | EraseRequest
@@ -293,3 +299,14 @@ def get_body(result: Result) -> bytes:
         raise result.to_error()
     assert isinstance(result, Document)
     return result.body
+
+
+async def answer_call(
+    caller: Caller, call: Perform, perform_operation: Callable[[Operation, bool], Awaitable[bytes]]
+) -> None:
+    try:
+        body = await perform_operation(call.operation, call.is_authenticated)
+    except Exception as error:  # A defect must not let one call end every gateway.
+        caller.send_result(Failure.from_error(call.call_id, error))
+    else:
+        caller.send_result(Document(call.call_id, body))

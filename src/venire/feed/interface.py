@@ -1,8 +1,7 @@
 """What the rest of a gateway needs of its store, whether the ledger is local or remote."""
 
-import asyncio
-from collections.abc import AsyncIterator, Collection, Coroutine, Mapping, Sequence
-from typing import Any, NamedTuple, Protocol, TypeAlias
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple, Protocol, TypeAlias
 
 from venire.feed.calls import Caller, Cancel, Read, StoreOperation
 from venire.feed.lease import Lease
@@ -28,26 +27,33 @@ class OutcomeCounts(NamedTuple):
     refused_count: int
 
 
-class Store(Protocol):
-    name: str
-    log: LogClient
-    lease: Lease
-    # Reported to the other gateways, which take over this one's requests while it is false.
-    is_serving: bool
+class RecordStore(Protocol):
+    """The view of the ledger that an archive and a gateway both have."""
 
-    def is_current(self) -> bool: ...
+    name: str
+    lease: Lease
 
     def get_epoch(self) -> Epoch: ...
 
     def get_records(self) -> Mapping[bytes, SharedRecord]: ...
+
+    async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool: ...
+
+
+class Store(RecordStore, Protocol):
+    log: LogClient
+    # Reported to the other gateways, which take over this one's requests while it is false.
+    is_serving: bool
+
+    def is_current(self) -> bool: ...
 
     def list_serving_peers(self) -> Collection[str]: ...
 
     def find_peer_errors(self) -> dict[str, str | None]:
         """Return by name the fault of each signer and gateway whose state is known, or None."""
 
-    def get_peer_transports(self) -> dict[str, asyncio.Transport]:
-        """Return by name the connection to each live signer and gateway that this one dials."""
+    def get_peer_expiry_times(self) -> dict[str, int]:
+        """Return by name when the certificate of each connected signer and gateway expires."""
 
     def get_api_ports(self) -> dict[str, int]:
         """Return by name the client port that each live gateway reports."""
@@ -57,8 +63,6 @@ class Store(Protocol):
 
     def estimate_log_time_ms(self) -> int: ...
 
-    def follow_rounds(self) -> AsyncIterator[RoundUpdate]: ...
-
     def read_unerased_outcomes(
         self, update: RoundUpdate, settles: Sequence[LoggedEntry]
     ) -> MerkleTree | None:
@@ -67,11 +71,6 @@ class Store(Protocol):
         Return None unless, under the lease, they have certified all their requests and none of
         those is erased.
         """
-
-    async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool: ...
-
-    async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
-        """Run the store beside `coroutines`, and close it when they have ended."""
 
 
 class Reads(Protocol):

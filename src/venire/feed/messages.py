@@ -1,4 +1,4 @@
-"""Messages between a light gateway and a ledger gateway, after `OpenFeed` on the peer port."""
+"""Messages between a gateway and an archive. On the peer port, they follow `OpenFeed`."""
 
 from typing import Annotated, Final, TypeAlias
 
@@ -11,9 +11,11 @@ from venire.protocol.encoding import Hash, Uint
 from venire.protocol.entries import ChangeTenants, LoggedEntry, PublicRound
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header, SignedHeader
+from venire.protocol.limits import MAX_MODEL_COUNT
 from venire.protocol.messages import Message
 from venire.replica.messages import FindUnboundKeys, UnboundKeys
 
+NO_RESPONSE: Final = "no response"  # In `peer_errors`.
 HEARTBEAT_INTERVAL_S: Final = 0.1
 # A peer is down after this many intervals of the local loop without a message, and is then
 # redialed, because a new connection recovers from a partition sooner than TCP's back-off.
@@ -28,6 +30,7 @@ MAX_LOOKUP_KEY_COUNT: Final = 1024
 # The subscriber hashes this many leaves within a few milliseconds.
 MAX_OUTCOME_LEAF_COUNT: Final = 4096
 
+_ModelIds: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_MODEL_COUNT)]
 _LookupKeys: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_LOOKUP_KEY_COUNT)]
 
 
@@ -40,6 +43,9 @@ class LightHeartbeat(Message, frozen=True):
     # Release 0.4.0 needs both to be true. Only an earlier release omits them.
     supports_proofs: bool = False
     supports_queries: bool = False
+    # What the sender's own archive needs in order to choose the requests that it takes over.
+    served_model_ids: _ModelIds = ()
+    is_congested: bool = False
 
 
 class Subscribe(Message, frozen=True):
@@ -80,6 +86,7 @@ class LedgerHeartbeat(Message, frozen=True):
     supports_lookups: bool = False
     erased_round: Uint | None = None  # As in `GatewayProgress`.
     api_ports: dict[str, Uint] = field(default_factory=dict)
+    has_hung_child: bool = False  # One of the archive's verifier processes does not respond.
 
 
 class FeedRound(Message, frozen=True, kw_only=True):
@@ -100,6 +107,9 @@ class FeedRound(Message, frozen=True, kw_only=True):
     records: dict[bytes, SharedRecord]
     # All of the round's, if `Store.read_unerased_outcomes` returns them for its `Settle` entries.
     outcome_leaves: Annotated[tuple[Hash, ...], Meta(max_length=MAX_OUTCOME_LEAF_COUNT)] = ()
+    follows_gap: bool = False  # Rounds that concern the subscriber may have been omitted.
+    # Keys that the subscriber has looked up here, and that another gateway has since bound.
+    taken_keys: tuple[bytes, ...] = ()
 
 
 class TenantsProof(Message, frozen=True):

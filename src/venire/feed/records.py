@@ -7,7 +7,7 @@ from typing import Annotated, Final, NamedTuple, TypeAlias
 import msgspec
 
 from venire.feed.errors import UnavailableError
-from venire.feed.interface import RoundUpdate, Store
+from venire.feed.interface import RecordStore, RoundUpdate
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.encoding import Uint
 from venire.protocol.entries import PutRecord, derive_owner_prefix
@@ -82,7 +82,7 @@ class VersionedValue(NamedTuple):
 
 
 class SharedRecords:
-    def __init__(self, store: Store, keyring: Keyring) -> None:
+    def __init__(self, store: RecordStore, keyring: Keyring) -> None:
         self._store = store
         self._keyring = keyring
         self._decoded_rows: dict[bytes, tuple[SharedRecord, VersionedValue]] = {}

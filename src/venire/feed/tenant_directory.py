@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from venire.errors import VenireError
-from venire.feed.interface import Store
+from venire.feed.interface import RecordStore
 from venire.feed.messages import TenantsProof
 from venire.feed.records import SharedRecords
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
@@ -34,7 +34,7 @@ class TenantDirectory:
 
     def __init__(
         self,
-        store: Store,
+        store: RecordStore,
         records: SharedRecords,
         keyring: Keyring,
         *,

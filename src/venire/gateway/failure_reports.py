@@ -21,13 +21,15 @@ from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
 from venire.gateway.executor.announcements import MAX_PREFIXES_SIZE_BYTES, BatchAnnouncement
 from venire.gateway.executor.loads import MAX_LOAD_REPORT_SIZE_BYTES
+from venire.gateway.source.selection import Sources
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_REFERENCE_SIZE
 from venire.protocol.messages import Message
 from venire.replica.messages import SubscribeFailures
-from venire.replica.peers import RECONNECT_TIMEOUT_S, PeerMesh, dial_peer
+from venire.replica.peers import RECONNECT_TIMEOUT_S, dial_peer
 from venire.transport.dialing import DialerSet
 from venire.transport.messaging import MessageConnection, PeerError, encode_message
 from venire.transport.rates import TokenBucket
+from venire.transport.revocation import RevocationSet
 
 _REPORT_INTERVAL_S: Final = 0.1
 # In intervals of the receiver's loop, so that its own stall expires nothing.
@@ -57,12 +59,12 @@ class _Subscription(MessageConnection[FailureReport]):
 
     def __init__(
         self,
-        mesh: PeerMesh,
+        revocations: RevocationSet,
         budget: TokenBucket,
         handle_report: Callable[[FailureReport], None],
     ) -> None:
         super().__init__(max_frame_size_bytes=_MAX_REPORT_SIZE_BYTES, max_buffer_size_bytes=1024)
-        self._mesh = mesh
+        self._revocations = revocations
         self._budget = budget
         self._handle_report = handle_report
         self._report: FailureReport | None = None
@@ -77,7 +79,7 @@ class _Subscription(MessageConnection[FailureReport]):
         return self._report if is_current else None
 
     def handle_open(self) -> None:
-        self._mesh.revocations.admit_connection(self)
+        self._revocations.admit_connection(self)
         self.send_message(SubscribeFailures())
 
     def handle_message(self, message: FailureReport) -> None:
@@ -88,11 +90,20 @@ class _Subscription(MessageConnection[FailureReport]):
 
 
 class ReportExchange:
-    def __init__(self, config: GatewayConfig, store: Store, driver: Driver, mesh: PeerMesh) -> None:
+    def __init__(
+        self,
+        config: GatewayConfig,
+        store: Store,
+        driver: Driver,
+        sources: Sources,
+        publish_report: Callable[[bytes, list[str]], None],
+    ) -> None:
+        """`publish_report` sends a frame to the subscribers with the given names."""
         self._address_overrides = {peer.name: peer.address for peer in config.peers}
         self._store = store
         self._driver = driver
-        self._mesh = mesh
+        self._sources = sources
+        self._publish_report = publish_report
         self._dialers = DialerSet(self._dial_gateway)
         self._subscriptions: dict[str, _Subscription] = {}
         self._report = FailureReport(b"", [])
@@ -144,8 +155,7 @@ class ReportExchange:
             replace(self._report, announcements=tuple(self._unsent), loads=loads)
         )
         self._unsent.clear()
-        for subscriber in filter(None, map(self._mesh.failure_subscribers.get, self._names)):
-            subscriber.send_frame(frame)
+        self._publish_report(frame, self._names)
 
     def _handle_report(self, name: str, report: FailureReport) -> None:
         if report.loads:
@@ -157,10 +167,12 @@ class ReportExchange:
         handle_report = partial(self._handle_report, name)
 
         def create_connection() -> _Subscription:
-            self._subscriptions[name] = _Subscription(self._mesh, budget, handle_report)
+            self._subscriptions[name] = _Subscription(
+                self._sources.revocations, budget, handle_report
+            )
             return self._subscriptions[name]
 
         # It covers the backlog after a pause of this gateway, and outlives connections.
         rate = 2 / _REPORT_INTERVAL_S
         budget = TokenBucket(tokens_per_second=rate, capacity=rate * RECONNECT_TIMEOUT_S)
-        await dial_peer("gateway", name, address, create_connection, self._mesh.client_context)
+        await dial_peer("gateway", name, address, create_connection, self._sources.client_context)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
-from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.registry import Collector
 
 from venire.cpu_budget import CpuBudget
@@ -26,7 +26,7 @@ class OperationService:
         *,
         health: Health,
         reporter: StatusReporter,
-        registry: CollectorRegistry,
+        has_archive: bool,
         tenant_directory: TenantDirectory,
         get_progress: Callable[[], GatewayProgress],
         tasks: BackgroundTasks,
@@ -34,22 +34,15 @@ class OperationService:
         self._store_operations = store_operations
         self._health = health
         self._reporter = reporter
-        self._registry = registry
+        self._has_archive = has_archive
+        self._process_collector = ProcessCollector(registry=None)
         self._tenant_directory = tenant_directory
         self._get_progress = get_progress
         self._tasks = tasks
         self._budget = CpuBudget()
 
     def handle_call(self, caller: messages.Caller, call: messages.Perform) -> None:
-        self._tasks.start(self._answer_call(caller, call))
-
-    async def _answer_call(self, caller: messages.Caller, call: messages.Perform) -> None:
-        try:
-            body = await self._perform_operation(call.operation, call.is_authenticated)
-        except Exception as error:  # A defect must not let one call end every gateway.
-            caller.send_result(messages.Failure.from_error(call.call_id, error))
-        else:
-            caller.send_result(messages.Document(call.call_id, body))
+        self._tasks.start(messages.answer_call(caller, call, self._perform_operation))
 
     async def _perform_operation(
         self, operation: messages.Operation, is_authenticated: bool
@@ -68,18 +61,25 @@ class OperationService:
                 async with self._budget.acquire_slice(is_busy=True):
                     return msgspec.json.encode(self._reporter.build_status(status)) + b"\n"
             case messages.GetOverview() | messages.GetMetrics():
-                network = None
-                # A light gateway has no source during most outages, and must still report them.
+                network, ledger_metrics = None, b""
+                # A gateway may have no source during an outage, and must still report them.
                 with suppress(UnavailableError):
                     network = await self._fetch_network_status(is_authenticated)
+                    if self._has_archive and isinstance(operation, messages.GetMetrics):
+                        ledger_metrics = await self._perform_operation(
+                            messages.GetLedgerMetrics(), is_authenticated
+                        )
                 async with self._budget.acquire_slice(is_busy=True):
                     overview = self._reporter.build_overview(network)
                     if isinstance(operation, messages.GetOverview):
                         return msgspec.json.encode(overview) + b"\n"
-                    collectors: list[Collector] = [OverviewCollector(overview), self._registry]
+                    collectors: list[Collector] = [
+                        OverviewCollector(overview),
+                        self._process_collector,
+                    ]
                     if network:
                         collectors.append(StatusCollector(self._reporter.build_status(network)))
-                    return b"".join(map(generate_latest, collectors))
+                    return b"".join(map(generate_latest, collectors)) + ledger_metrics
             case messages.GetHistory():
                 return self._reporter.history.encode_samples()
             case messages.GetTraces():

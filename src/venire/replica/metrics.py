@@ -34,6 +34,8 @@ class _LedgerCollector(Collector):
             yield CounterMetricFamily(f"venire_{name}", description, value)
 
 
-def register_replica_metrics(replica: Replica, registry: CollectorRegistry) -> None:
+def register_replica_metrics(
+    replica: Replica, registry: CollectorRegistry, *, process_namespace: str = ""
+) -> None:
     registry.register(_LedgerCollector(replica))
-    ProcessCollector(registry=registry)
+    ProcessCollector(namespace=process_namespace, registry=registry)

@@ -256,6 +256,10 @@ class PeerMesh:
             for peer, _ in (peers[spec.name] for spec in signers if spec.name in peers):
                 peer.send_frame(frame)
 
+    def send_failure_report(self, frame: bytes, names: list[str]) -> None:
+        for subscriber in filter(None, map(self.failure_subscribers.get, names)):
+            subscriber.send_frame(frame)
+
     def get_live_peers(self) -> dict[str, tuple[OutboundPeer, Status]]:
         return {
             name: (peer, peer.status)

@@ -142,7 +142,10 @@ class Replica(ABC):
             finally:
                 if cause := self.store.corruption or transient_error:
                     logger.error("restarting", extra={"error": cause})
-                    recovery.restart_process()
+                    self._restart_process()
+
+    def _restart_process(self) -> None:
+        recovery.restart_process()
 
     def get_status(self) -> Status:
         return Status(
@@ -162,11 +165,14 @@ class Replica(ABC):
         """Return the signers of the round that follows `header`."""
         return self.ledger.epochs.get_epoch(header.epoch).policy.signers
 
+    def announce_entry(self, entry: Settle) -> None:
+        signers = self.get_signers_after(self.signed_header)
+        self.peers.announce_entry(entry, signers, self._loop.time())
+
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
         """Return True once `entry` is durable, or False if that is unknown."""
         if isinstance(entry, Settle):
-            signers = self.get_signers_after(self.signed_header)
-            self.peers.announce_entry(entry, signers, self._loop.time())
+            self.announce_entry(entry)
         try:
             await self.log.append(encode_record(entry, payload))
         except LogUnavailableError:

@@ -1,7 +1,6 @@
 """Asks every gateway whether it holds a submission that it may still bind."""
 
 import asyncio
-from collections.abc import Callable, Collection
 from contextlib import suppress
 from itertools import islice
 from typing import Final
@@ -18,13 +17,7 @@ _LIVENESS_TIMEOUT_S: Final = 2.0
 
 
 class UnboundKeyFinder:
-    def __init__(
-        self,
-        follower: Follower,
-        feed: FeedServer,
-        find_own_keys: Callable[[Collection[bytes]], set[bytes]],
-    ) -> None:
-        self._find_own_keys = find_own_keys
+    def __init__(self, follower: Follower, feed: FeedServer) -> None:
         self._follower = follower
         self._feed = feed
         self._results: dict[bytes, asyncio.Future[bool]] = {}  # By each key of a later query.
@@ -57,25 +50,26 @@ class UnboundKeyFinder:
                 future.set_result(key in held_keys)
             await asyncio.sleep(_QUERY_INTERVAL_S)
 
-    def _list_other_gateways(self) -> list[str]:
+    def _list_gateways(self) -> set[str]:
         gateways = self._follower.get_epoch().policy.gateways
-        return [spec.name for spec in gateways if spec.name != self._follower.name]
+        return {spec.name for spec in gateways} | {self._follower.name}
 
     def _are_gateways_live(self) -> bool:
-        return self._follower.get_serving_reports().keys() >= set(self._list_other_gateways())
+        live_names = self._follower.get_serving_reports().keys() | {self._follower.name}
+        return live_names >= self._list_gateways()
 
     async def _query_gateways(self, keys: tuple[bytes, ...]) -> set[bytes]:
-        held_keys, query = self._find_own_keys(keys), FindUnboundKeys(keys)
+        held_keys, query = set[bytes](), FindUnboundKeys(keys)
         for response in await asyncio.gather(
-            *(self._query_gateway(name, query) for name in self._list_other_gateways())
+            *(self._query_gateway(name, query) for name in sorted(self._list_gateways()))
         ):
             held_keys.update(response.request_keys if isinstance(response, UnboundKeys) else keys)
         return held_keys
 
     async def _query_gateway(self, name: str, query: FindUnboundKeys) -> object:
         """Return None if the gateway does not answer."""
-        if name in self._follower.light_statuses:
-            return await self._feed.send_query(name, query, timeout_s=RECONNECT_TIMEOUT_S)
+        if name == self._follower.name or name in self._follower.light_statuses:
+            return await self._feed.connections[name].send_query(query)
         if live_peer := self._follower.peers.get_live_peers().get(name):
             return await live_peer[0].send_query(query, timeout_s=RECONNECT_TIMEOUT_S)
         return None

@@ -75,11 +75,18 @@ class CpuMonitor:
         return usage
 
     def _add_children(self) -> None:
-        parent_roles = self._roles.copy()
+        children = defaultdict(list)
         for child in psutil.process_iter(["ppid", "name"]):
-            if role := parent_roles.get(child.info["ppid"]):
-                child_role = role if role == BENCH_ROLE else f"{role}/{child.info['name']}"
-                self._roles.setdefault(child.pid, child_role)
+            children[child.info["ppid"]].append(child)
+        parent_pids = list(self._roles)
+        while parent_pids:
+            role = self._roles[pid := parent_pids.pop()]
+            for child in children[pid]:
+                # The benchmark's descendants include the cluster, whose processes have their roles.
+                if child.pid not in self._roles:
+                    is_bench = role == BENCH_ROLE
+                    self._roles[child.pid] = role if is_bench else f"{role}/{child.info['name']}"
+                    parent_pids += [] if is_bench else [child.pid]
 
     def _sample_processes(self) -> None:
         for pid, role in self._roles.copy().items():

@@ -11,11 +11,14 @@ from pathlib import Path
 from typing import Final
 from unittest.mock import patch
 
-from venire.archive.follower import Follower
 from venire.config import load_config
+from venire.feed.calls import Answer, Result
+from venire.feed.interface import RoundUpdate
+from venire.feed.messages import FeedRound
 from venire.gateway.config import GatewayConfig
-from venire.gateway.main import run_gateway
-from venire.ledger.ledger import CompletedRound
+from venire.gateway.source.calls import RemoteCalls
+from venire.gateway.source.rounds import RemoteStore
+from venire.gateway_launcher import run_gateway
 from venire.protocol.entries import Accept, Commit, Entry, Settle
 
 STEPS: Final = ("accept", "execute", "commit", "draw", "check", "settle", "answer")
@@ -29,7 +32,18 @@ def format_crash_message(step: str) -> str:
     return f"killed after the step {step!r}"
 
 
-class CrashingFollower(Follower):
+class ObservedCalls(RemoteCalls):
+    answer_event = asyncio.Event()
+
+    def _finish_call(self, result: Result) -> None:
+        super()._finish_call(result)
+        if isinstance(result, Answer):
+            self.answer_event.set()
+
+
+class CrashingStore(RemoteStore):
+    """The gateway's death ends its archive too."""
+
     crash_step = ""
     _own_entries: tuple[Entry, ...] = ()
 
@@ -40,20 +54,22 @@ class CrashingFollower(Follower):
         self._own_entries += (entry,)
         if isinstance(entry, Commit):
             # Execution overlaps the acknowledgment, which the client must have before the crash.
-            await self.wait_for_barrier()
+            await ObservedCalls.answer_event.wait()
             await asyncio.sleep(_RESPONSE_DELAY_S)
         self._finish_step(_STEPS_BEFORE_APPEND.get(type(entry)))
         is_durable = await super().append_entry(entry, payload)
         self._finish_step(_STEPS_AFTER_APPEND[type(entry)])
         return is_durable
 
-    def _handle_new_round(self, completed: CompletedRound) -> None:
-        for logged in completed.entries:
-            if isinstance(logged.entry, Commit) and logged.entry in self._own_entries:
+    def _apply_round(self, message: FeedRound) -> RoundUpdate:
+        for logged in message.entries:
+            if logged.entry not in self._own_entries:
+                continue
+            if isinstance(logged.entry, Commit):
                 self._finish_step("draw")
-            if isinstance(logged.entry, Settle) and logged.entry in self._own_entries:
+            if isinstance(logged.entry, Settle):
                 self._loop.call_later(_RESPONSE_DELAY_S, self._finish_step, "answer")
-        super()._handle_new_round(completed)
+        return super()._apply_round(message)
 
     def _finish_step(self, step: str | None) -> None:
         if step == self.crash_step:
@@ -62,8 +78,10 @@ class CrashingFollower(Follower):
 
 
 def main() -> None:
-    CrashingFollower.crash_step = sys.argv[1]
-    with patch("venire.archive.archive.Follower", CrashingFollower):
+    CrashingStore.crash_step = sys.argv[1]
+    with patch.multiple(
+        "venire.gateway.gateway", RemoteStore=CrashingStore, RemoteCalls=ObservedCalls
+    ):
         run_gateway(load_config(GatewayConfig, Path(sys.argv[-1])))
 
 

@@ -65,12 +65,12 @@ class Injector:
         self._layout.get_command_path(name).write_bytes(msgspec.json.encode(command))
 
     def list_process_tree(self, name: str) -> list[psutil.Process]:
-        """Return the process `name`, followed by its children in the order of their start."""
+        """Return the process `name`, followed by its descendants in the order of their start."""
         status = self._cluster.processes.get_status(name)
         with suppress(psutil.NoSuchProcess):
             if status.pid:
                 parent = psutil.Process(status.pid)
-                children = [] if status.role == "node" else parent.children()
+                children = [] if status.role == "node" else parent.children(recursive=True)
                 return [parent, *sorted(children, key=psutil.Process.create_time)]
         return []
 
@@ -98,7 +98,7 @@ class Injector:
 
     @contextmanager
     def pause_processes(self, *names: str) -> Iterator[None]:
-        """Pause `names` and their children."""
+        """Pause `names` and their descendants."""
         processes = [process for name in names for process in self.list_process_tree(name)]
         with self._record_fault("SIGSTOP", names), _hold_signal(processes, signal.SIGSTOP):
             yield

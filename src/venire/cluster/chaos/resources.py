@@ -115,7 +115,7 @@ def _compute_series_peaks(values: Sequence[int]) -> list[int]:
 def _measure_memory(pid: int) -> int:
     """Return the resident set sizes of a process and its children, added up."""
     parent = psutil.Process(pid)
-    return sum(process.memory_info().rss for process in (parent, *parent.children()))
+    return sum(process.memory_info().rss for process in (parent, *parent.children(recursive=True)))
 
 
 def measure_disk(directory: Path) -> tuple[int, list[float]]:

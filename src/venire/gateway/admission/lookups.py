@@ -8,7 +8,8 @@ from itertools import count
 from typing import Final
 
 from venire.feed import messages as feed
-from venire.gateway.source.connections import SourceConnection, Sources
+from venire.gateway.source.connection import SourceConnection
+from venire.gateway.source.selection import Sources
 from venire.runtime import split_chunks
 from venire.transport.rates import TokenBucket
 

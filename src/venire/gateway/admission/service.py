@@ -43,7 +43,7 @@ class RequestService:
         self,
         *,
         store: Store,
-        lookups: BindingLookups | None,
+        lookups: BindingLookups,
         unappended: UnappendedRequests,
         scheduler: Scheduler,
         keyring: Keyring,
@@ -85,11 +85,8 @@ class RequestService:
         for call_id in group.reads:
             self._groups[group.caller, call_id] = group
         start_group = self._queues.add_group if group.options.is_bulk else self._admit_group
-        if self._lookups:
-            keys = [read.request_key for read in group.reads.values()]
-            self._lookups.look_up_keys(group.options.tenant_id, keys, partial(start_group, group))
-        else:
-            start_group(group)
+        keys = [read.request_key for read in group.reads.values()]
+        self._lookups.look_up_keys(group.options.tenant_id, keys, partial(start_group, group))
 
     def _admit_group(self, group: Group) -> None:
         while group.next_call_ids:

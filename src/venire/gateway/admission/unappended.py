@@ -189,8 +189,8 @@ class UnappendedRequests:
             keys, is_durable = await self._binder.wait_for_append()
             if not is_durable:
                 self._unconfirmed_keys.append(keys)
-                # If the entry appears in the log after all, `Takeover` schedules it again.
-                self._driver.remove_requests([key for key in keys if not self._reads.is_bound(key)])
+                # If the entry appears in the log after all, the archives have it taken over.
+                self._driver.remove_requests(filter(self._requests.__contains__, keys))
             self._release_reads(keys)
 
     def _is_overloaded(self, request: Request) -> bool:

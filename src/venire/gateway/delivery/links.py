@@ -9,7 +9,7 @@ import msgspec
 from venire.gateway.children import ChildConnection
 from venire.gateway.delivery.relay import CloseLink, Deliver, LinkOpened, RelayEvents
 from venire.protocol import messages
-from venire.protocol.entries import Join, Leave
+from venire.protocol.entries import Join
 from venire.transport.messaging import encode_message
 
 
@@ -24,11 +24,7 @@ class Link:
     is_open: bool = True
     model_ids: tuple[bytes, ...] = ()
     macs_per_ms: dict[bytes, float] = field(default_factory=dict)  # As stated, by model ID.
-    membership: messages.MembershipUpdate | None = None
-    leave: Leave | None = None
-    needs_roster: bool = False
-    has_other_invite: bool = False  # The member presented an invite that it did not join with.
-    append_time_ms: float = 0.0
+    archive_id: int = 0  # Unlike `link_id`, it is unique among all relays.
 
     def close(self) -> None:
         self.relay.send_message(CloseLink(self.link_id))

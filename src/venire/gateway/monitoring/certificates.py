@@ -23,8 +23,9 @@ def collect_expiry_times(store: Store, own_name: str, files: TlsFiles) -> dict[s
 
     A renewal revokes the previous certificate, so no connection keeps presenting that.
     """
-    transports = store.log.get_member_transports() | store.get_peer_transports()
+    transports = store.log.get_member_transports()
     times_s = {name: get_peer_expiry_time_s(transport) for name, transport in transports.items()}
+    times_s |= store.get_peer_expiry_times()
     with suppress(OSError, ValueError):  # `reload_certificates` logs an unreadable file.
         own = x509.load_pem_x509_certificate(files.certificate_path.read_bytes())
         times_s[own_name] = int(own.not_valid_after_utc.timestamp())

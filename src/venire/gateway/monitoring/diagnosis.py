@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Final
 
-from venire.feed.peer_errors import NO_RESPONSE
+from venire.feed.messages import NO_RESPONSE
 from venire.gateway.monitoring.health import HUNG_CHILD_ERROR
 from venire.gateway.monitoring.overview import Traffic
 from venire.protocol.api import Diagnosis, ModelLatency, RoleName, RoleStatus

@@ -37,11 +37,11 @@ class Health:
         pools: Collection[Pool],
         relays: Collection[Child],
         frontends: Iterable[Child],
+        archives: Iterable[Child] = (),
     ) -> None:
-        """Without `beacon_pools`, a gateway with a ledger still gets rounds from its peers."""
         self._has_stalled_frontend = not all(child.is_responsive() for child in frontends)
         self.has_stalled_relay_or_verifier = not all(
-            child.is_responsive() for child in (*beacon_pools, *pools, *relays)
+            child.is_responsive() for child in (*beacon_pools, *pools, *relays, *archives)
         )
         required_pools = pools if self._store.is_current() else (*pools, *beacon_pools)
         self._child_error = _find_child_error(required_pools, relays)

@@ -7,7 +7,7 @@ from typing import Final
 from msgspec.structs import asdict
 
 from venire.feed.interface import Store
-from venire.feed.peer_errors import NO_RESPONSE
+from venire.feed.messages import NO_RESPONSE
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.registrar import Registrar
 from venire.gateway.driver import Driver

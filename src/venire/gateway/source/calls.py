@@ -11,7 +11,8 @@ from venire.feed.calls import Caller, Cancel, Perform, Read
 from venire.feed.errors import UnavailableError
 from venire.feed.interface import CallKey
 from venire.feed.messages import Calls
-from venire.gateway.source.connections import SourceConnection, Sources
+from venire.gateway.source.connection import SourceConnection
+from venire.gateway.source.selection import Sources
 
 # Longer than an append and two barriers.
 _OPERATION_TIMEOUT_S: Final = 15.0
@@ -69,7 +70,7 @@ class RemoteCalls:
         try:
             result = await asyncio.wait_for(caller.results.get(), _OPERATION_TIMEOUT_S)
         except TimeoutError:
-            raise UnavailableError("the gateway with the ledger did not answer in time") from None
+            raise UnavailableError("the archive did not answer in time") from None
         finally:
             self._remove_call(call.call_id)
         return messages.get_body(result)

@@ -1,4 +1,4 @@
-"""A light gateway's view of the network, which its source sends, and its access to the log."""
+"""A gateway's view of the network, which its source sends, and its access to the log."""
 
 import asyncio
 import logging
@@ -15,25 +15,28 @@ from venire.errors import VenireError
 from venire.feed import messages as feed
 from venire.feed.interface import OutcomeCounts, RoundUpdate
 from venire.feed.lease import Lease
-from venire.feed.peer_errors import NO_RESPONSE
+from venire.feed.local import Adopt
+from venire.feed.messages import NO_RESPONSE
 from venire.gateway.config import GatewayConfig
-from venire.gateway.source.connections import Sources
+from venire.gateway.source.selection import Sources
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import SharedRecord
 from venire.log.client import LogClient
 from venire.log.interface import LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.encoding import ZERO_HASH
-from venire.protocol.entries import Accept, Commit, Entry, LoggedEntry, Sync, encode_record
+from venire.protocol.entries import Accept, Commit, Entry, LoggedEntry, Settle, Sync, encode_record
 from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import MAX_RULES_VERSION
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.policy import Genesis
+from venire.replica.messages import Announcement
 from venire.replica.peers import STALL_TIMEOUT_S
 from venire.replica.pools import VerifierPools, preload_roster_keys
-from venire.runtime import run_together
+from venire.runtime import run_together, sleep_aligned
 from venire.transport.dialing import parse_address
+from venire.transport.tls import get_peer_expiry_time_s
 
 logger = logging.getLogger(__name__)
 
@@ -47,7 +50,10 @@ class RemoteStore:
         self, config: GatewayConfig, genesis: Genesis, sources: Sources, pools: VerifierPools
     ) -> None:
         self.name = config.name
+        # Each heartbeat reports them.
         self.is_serving = False
+        self.served_model_ids: tuple[bytes, ...] = ()
+        self.is_congested = False
         self._api_port = parse_address(config.api_listen_address)[1]
         # By the public key of each roster member.
         self.invite_keys: dict[bytes, bytes] = {}
@@ -70,10 +76,15 @@ class RemoteStore:
         # One appended commit that the source has not delivered yet, and the time of its append.
         self._awaited_commit: Commit | None = None
         self._commit_time_s = math.inf
+        if sources.archive and (stored := sources.archive.stored_round):
+            self._update_epoch(stored)
+            self._records = sources.archive.records
+            sources.latest_round = stored.signed_header.header.round
 
     def is_current(self) -> bool:
         is_advancing = self._loop.time() - self._round_time_s < STALL_TIMEOUT_S
-        return is_advancing and self._can_append and self._sources.selected is not None
+        source = self._sources.selected
+        return is_advancing and self._can_append and bool(source and source.heartbeat.is_current)
 
     def get_epoch(self) -> Epoch:
         return self._epoch
@@ -86,13 +97,16 @@ class RemoteStore:
         return set(source.heartbeat.serving_names if source else ()) - {self.name}
 
     def find_peer_errors(self) -> dict[str, str | None]:
-        """While the beacon is stalled there is no source, but ledger gateways still report why."""
+        """While the beacon is stalled there is no source, but archives still report why."""
         if connections := self._sources.list_live_connections():
             return (self._sources.selected or connections[0]).heartbeat.peer_errors
         return {spec.name: NO_RESPONSE for spec in self._epoch.policy.list_ledger_gateways()}
 
-    def get_peer_transports(self) -> dict[str, asyncio.Transport]:
-        return {item.name: item.transport for item in self._sources.list_live_connections()}
+    def get_peer_expiry_times(self) -> dict[str, int]:
+        if archive := self._sources.archive:
+            return archive.peer_expiry_times_s
+        connections = self._sources.list_live_connections()
+        return {item.name: get_peer_expiry_time_s(item.transport) for item in connections}
 
     def get_api_ports(self) -> dict[str, int]:
         heartbeats = [item.heartbeat for item in self._sources.list_live_connections()]
@@ -116,6 +130,8 @@ class RemoteStore:
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
         if isinstance(entry, Commit) and self._awaited_commit is None:
             self._awaited_commit = entry
+        elif isinstance(entry, Settle) and (archive := self._sources.archive) and archive.is_live():
+            archive.send_message(Announcement(entry))
         try:
             await self.log.append(encode_record(entry, payload))
             self._can_append = True
@@ -130,13 +146,20 @@ class RemoteStore:
     def _clear_awaited_commit(self) -> None:
         self._awaited_commit, self._commit_time_s = None, math.inf
 
-    async def follow_rounds(self) -> AsyncIterator[RoundUpdate]:
+    async def follow_rounds(self) -> AsyncIterator[RoundUpdate | Adopt]:
         while True:
             source, message = await self._sources.rounds.get()
+            if isinstance(message, Adopt):
+                yield message
+                continue
             if source is not self._sources.selected or not source.is_open:
                 continue
             try:
-                await self._verify_round(message)
+                if source is self._sources.archive:
+                    self._round_time_s = self._loop.time()
+                else:
+                    await self._verify_round(message)
+                self._update_epoch(message)
             except VenireError as error:
                 logger.warning("invalid round", extra={"source": source.name, "error": error})
                 self._sources.penalize_source(source)
@@ -171,24 +194,27 @@ class RemoteStore:
                     self._api_port,
                     supports_proofs=True,
                     supports_queries=True,
+                    served_model_ids=self.served_model_ids,
+                    is_congested=self.is_congested,
                 )
             )
             source, now_s = sources.selected, self._loop.time()
             progress_time_s = min(self._round_time_s, self._commit_time_s)
-            if source and now_s - max(progress_time_s, selection_time_s) > STALL_TIMEOUT_S:
+            is_stalled = now_s - max(progress_time_s, selection_time_s) > STALL_TIMEOUT_S
+            if is_stalled and source and source is not sources.archive:
                 sources.penalize_source(source)
                 source.abort()
             sources.select_source(self._epoch)
             if sources.selected is not source:
                 selection_time_s = now_s
                 self._clear_awaited_commit()
-            await asyncio.sleep(feed.HEARTBEAT_INTERVAL_S)
+            await sleep_aligned(feed.HEARTBEAT_INTERVAL_S)
 
     async def _probe_log(self) -> None:
         while True:
             if not self._can_append:
                 await self.append_entry(Sync(ZERO_HASH))
-            await asyncio.sleep(feed.HEARTBEAT_INTERVAL_S)
+            await sleep_aligned(feed.HEARTBEAT_INTERVAL_S)
 
     async def _verify_round(self, message: feed.FeedRound) -> None:
         """A policy carries secrets and addresses, so each epoch is checked against the beacon."""
@@ -200,6 +226,9 @@ class RemoteStore:
             ):
                 raise VerificationError(f"round {header.round} is stale or has no valid signature")
             self._verified_time_ms, self._round_time_s = header.time_ms, self._loop.time()
+
+    def _update_epoch(self, message: feed.FeedRound) -> None:
+        header = message.signed_header.header
         if header.epoch != self._epoch.number:
             history = EpochHistory({record.epoch: record for record in message.epoch_records}.get)
             history.add_epoch(self._epoch)
@@ -211,7 +240,8 @@ class RemoteStore:
                 self.invite_keys.pop(public_key, None)
 
     def _apply_round(self, message: feed.FeedRound) -> RoundUpdate:
-        if any(spec.name == self.name and spec.has_ledger for spec in self._epoch.policy.gateways):
+        specs = () if self._sources.archive else self._epoch.policy.gateways
+        if any(spec.name == self.name and spec.has_ledger for spec in specs):
             raise ConfigError(
                 f"{self.name} has has_ledger=false, but the policy counts on its ledger"
             )
@@ -222,12 +252,12 @@ class RemoteStore:
         self.lease.handle_round(header, policy=policy, is_listed=policy.has_gateway(self.name))
         # A new source may repeat rounds. Unlike a round number, a signature cannot be predicted.
         if message.signed_header.signature in self._applied_signatures:
-            message = replace(message, entries=[], unbound_keys=[], finished_keys=[])
+            message = replace(message, entries=[], unbound_keys=[], finished_keys=[], taken_keys=())
         elif message.entries:
             self._applied_signatures.append(message.signed_header.signature)
         unbound_keys = set(message.unbound_keys)
-        bound_keys: list[bytes] = []
-        finished_keys = message.unbound_keys + message.finished_keys
+        bound_keys = list(message.taken_keys)
+        finished_keys = [*message.unbound_keys, *message.finished_keys, *message.taken_keys]
         for logged in message.entries:
             if isinstance(logged.entry, Accept):
                 bound_keys += (key for key in logged.entry.request_keys if key not in unbound_keys)
@@ -236,4 +266,6 @@ class RemoteStore:
         completed = CompletedRound(
             header, message.entries, message.commitments, bound_keys, finished_keys
         )
-        return RoundUpdate(completed, message.signed_header.signature, self._epoch, True)
+        return RoundUpdate(
+            completed, message.signed_header.signature, self._epoch, not message.follows_gap
+        )

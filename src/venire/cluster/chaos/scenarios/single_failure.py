@@ -4,6 +4,8 @@ import signal
 import time
 from typing import Final
 
+import psutil
+
 from venire.cluster.chaos.trial import Trial
 
 _FAULT_DURATION_S: Final = 3.0
@@ -17,12 +19,21 @@ def run_scenario(trial: Trial) -> None:
             _signal_process(trial, trial.order_log_members()[rank], 0, signal_number, label)
         for name in map(trial.random.choice, (trial.gateways, trial.signers)):
             _signal_process(trial, name, 0, signal_number, name)
-            child_names = [child.name() for child in trial.injector.list_process_tree(name)[1:]]
-            # The first child recovers beacon signatures. Of the others, one of each name is tried.
+            child_names = _name_descendants(trial.injector.list_process_tree(name))
+            # Of each kind the last one is tried, and the first verifier, which serves the beacon.
             last_indices = {child: index for index, child in enumerate(child_names)}
-            for index in sorted({0, *last_indices.values()}):
+            beacon_indices = {
+                child_names.index(child) for child in last_indices if "verifier" in child
+            }
+            for index in sorted({*beacon_indices, *last_indices.values()}):
                 label = f"child {index} ({child_names[index]}) of {name}"
                 _signal_process(trial, name, index + 1, signal_number, label)
+
+
+def _name_descendants(tree: list[psutil.Process]) -> list[str]:
+    """Return names such as "relay" and "archive/verifier"."""
+    prefixes = {child.pid: f"{child.name()}/" for child in tree[1:]}
+    return [prefixes.get(child.ppid(), "") + child.name() for child in tree[1:]]
 
 
 def _signal_process(

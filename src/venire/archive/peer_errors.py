@@ -1,13 +1,13 @@
-"""Finds the signers and gateways that are at fault, from what a ledger gateway receives."""
+"""Finds the signers and gateways that are at fault, from what an archive receives."""
 
 from collections.abc import Collection, Mapping
 from typing import Final
 
+from venire.feed.messages import NO_RESPONSE
 from venire.ledger.ledger import Ledger
 from venire.protocol.policy import Policy, SignerSpec
 from venire.replica.peers import STALL_TIMEOUT_S
 
-NO_RESPONSE: Final = "no response"
 # Above the skew between confirmed clocks, which is 5 s.
 _MAX_CLOCK_ERROR_MS: Final = 10_000
 

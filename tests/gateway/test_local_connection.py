@@ -1,0 +1,59 @@
+"""A gateway and its own archive do not hear each other for a while, as when one is paused."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from tests.gateway.test_light import call_gateway
+from tests.gateway.test_takeover import assert_all_certified, submit_without_tasks
+from tests.gateway.test_tombstones import delete_requests
+from venire.feed.errors import PrunedError, UnavailableError
+from venire.feed.messages import FeedRound
+
+
+@contextmanager
+def hold_messages(cluster, machine):
+    """Yield the frames that wait for the gateway."""
+    archive_end = cluster.archives[machine.process]._local.transport
+    protocols = {end: end.protocol for end in (archive_end, archive_end.peer)}
+    for end in protocols:
+        end.protocol = None
+    yield archive_end.peer._undelivered
+    for end, protocol in protocols.items():
+        end.protocol = protocol
+        machine.process.call_soon(end.deliver)
+
+
+@pytest.mark.parametrize("duration_s", [1, 10])
+def test_gateway_catches_up_with_its_archive(cluster, clients, duration_s):
+    first, second, _ = cluster.list_machines("gateway")
+    with hold_messages(cluster, first):
+        cluster.loop.run_for(duration_s)
+        assert call_gateway(clients, first, "rejected", "text").error is UnavailableError
+        reply = call_gateway(clients, second, "id", "text").reply
+    cluster.loop.run_for(2)
+    assert call_gateway(clients, first, "id").reply == reply
+    assert call_gateway(clients, first, "later", "text").get_status() == "certified"
+
+
+def test_archive_stops_sending_to_a_silent_gateway(cluster, clients):
+    with hold_messages(cluster, cluster.machines["gateway-0"]) as frames:
+        cluster.loop.run_for(4)
+        assert any(FeedRound.__name__.encode() in frame for frame in frames)
+        frame_count = len(frames)
+        cluster.loop.run_for(10)
+        assert len(frames) == frame_count
+
+
+def test_other_gateways_take_over_from_a_gateway_whose_archive_answers_polls(cluster, clients):
+    first, second, _ = cluster.list_machines("gateway")
+    submit_without_tasks(cluster, clients, first)
+    with hold_messages(cluster, first):
+        assert_all_certified(clients, second, wait_ms=2_500)
+
+
+def test_silent_gateway_may_hold_any_deleted_request(cluster, clients):
+    with hold_messages(cluster, cluster.machines["gateway-0"]):
+        cluster.loop.run_for(1)
+        assert delete_requests(cluster, ["id"], gateway="gateway-1") == {None: 1}
+    assert call_gateway(clients, cluster.machines["gateway-2"], "id", "text").error is PrunedError
