@@ -59,6 +59,15 @@ def test_every_backend_matches_reference_on_any_weights_and_activations(pattern,
         assert [engine.run_segment(index, activations) for index in indices] == expected_later
 
 
+@pytest.mark.parametrize("options", [{}, VERSION_2_OPTIONS, {"head_kind": "first_embedding"}])
+def test_stacked_sequences_of_odd_and_even_lengths_match_reference(options):
+    model = generate_encoder("typical", **options | {"max_token_count": 512})
+    texts = [b"a " * word_count for word_count in (1, 1, 0, 3, 15, 31, 2, 190, 33, 7)]
+    expected = run_segments(ReferenceEngine(model), texts)
+    for backend in list_supported_backends():
+        assert run_segments(Engine(model, backend), texts) == expected, backend.name
+
+
 @pytest.mark.parametrize("has_position_bias", [False, True], ids=["version 1", "version 2"])
 def test_longest_sequence_matches_reference(has_position_bias):
     options = {"max_token_count": 512, "layer_count": 1, "has_position_bias": has_position_bias}

@@ -41,6 +41,8 @@ class Backend(VectorBuilder):
     tile_row_count: ClassVar[int] = 2
     tile_panel_count: ClassVar[int] = 1
     panel_vector_count: ClassVar[int] = 1
+    # The groups per iteration of that tile's loop. They have at most WIDTH_MULTIPLE inputs.
+    unroll_count: ClassVar[int] = 1
     # The int32 lanes of one register.
     register_lane_count: ClassVar[int]
     fraction_intrinsic_name: ClassVar[str | None] = None
@@ -288,6 +290,7 @@ class Avx512VnniBackend(ByteDotProductBackend):
     tile_row_count = 6
     tile_panel_count = 2
     panel_vector_count = 2
+    unroll_count = 4
     fraction_intrinsic_name = "llvm.x86.avx512.pmul.hr.sw.512"
     pack_intrinsic_name = "llvm.x86.avx512.packsswb.512"
 

@@ -1,4 +1,4 @@
-"""The kernel that runs one segment of an encoder on one sequence, without the GIL."""
+"""The kernel that runs one segment of an encoder on stacked sequences, without the GIL."""
 
 from collections.abc import Callable
 from functools import cache
@@ -40,7 +40,8 @@ class Buffers(NamedTuple):
 class PackedBlock(NamedTuple):
     expanded_width: int
     inner_width: int
-    max_output_count: int
+    # 1 if only the first token of each sequence affects the output.
+    is_first_only: int
     gelu_shift: int
     # The remaining fields are addresses. A feed-forward block has 0 for `head_gains`, and
     # `position_bias` is 0 if there is none.
@@ -52,7 +53,10 @@ class PackedBlock(NamedTuple):
     norm: int
 
 
+# The passes over this many rows follow each other while the rows are in the L1 cache.
+CHUNK_ROW_COUNT: Final = 4
 BLOCK_TABLE: Final = types.Array(types.int64, 2, "C")
+ROW_STARTS: Final = types.Array(types.int64, 1, "C")
 
 
 @cache
@@ -86,38 +90,47 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Callable[...
         blocks: Tensor,
         embedding_norm: int,
         buffers: Buffers,
-        token_count: int,
+        row_starts: Tensor,
     ) -> None:
         """Replace `activation`, and leave the final `state`. A row of `blocks` is a `PackedBlock`.
 
-        If `embedding_norm` is not 0, the input is the embedded tokens in `updates` instead.
+        Sequence `i` has the rows from `row_starts[i]` to `row_starts[i + 1]`. If `embedding_norm`
+        is not 0, the input is the embedded tokens in `updates` instead.
         """
         channel_count, width, head_width, max_token_count = dimensions
-        state, updates, expanded = buffers.state, buffers.updates, buffers.expanded
-        operands, parameters = buffers.operands, buffers.row_parameters
+        updates, expanded = buffers.updates, buffers.expanded
+        sequence_count, total_count = len(row_starts) - 1, row_starts[-1]
         if embedding_norm:
-            normalize_tokens(updates, token_count, width, channel_count, embedding_norm, state)
+            normalize_tokens(
+                updates, total_count, width, channel_count, embedding_norm, buffers.state
+            )
         else:
-            decode_state(buffers.activation, token_count, width, state)
+            decode_state(buffers.activation, total_count, width, buffers.state)
 
         def apply_attention(
-            gains: int, bias: int, stride: int, inner_width: int, count: int
+            gains: int, bias: int, inner_width: int, first_row: int, token_count: int, count: int
         ) -> None:
-            """Replace the first `count` queries in `expanded` with their contexts."""
-            part_size = 2 * inner_width
+            """Write the operands of the contexts of a sequence's first `count` tokens.
+
+            This can overwrite the row of `expanded` after the sequence.
+            """
+            part_size, stride = 2 * inner_width, 3 * inner_width
+            queries = expanded + 2 * stride * first_row
+            operands = buffers.operands + operand_size_bytes * inner_width * first_row
+            parameters = buffers.row_parameters + matrices.ROW_PARAMETERS_SIZE_BYTES * first_row
             scales, matrix, scores = buffers.column_parameters, buffers.head_matrix, buffers.scores
             centers = scales + 2 * part_size
             key_count = token_count + -token_count % WIDTH_MULTIPLE
             weights, weight_parameters = buffers.score_operands, buffers.score_parameters
             shape = stride, token_count, inner_width
-            quantize_keys(expanded + part_size, *shape, scales, centers)
+            quantize_keys(queries + part_size, *shape, scales, centers)
             quantize_values(
-                expanded + 2 * part_size, *shape, scales + part_size, centers + part_size
+                queries + 2 * part_size, *shape, scales + part_size, centers + part_size
             )
-            quantize_scaled_rows(scales, expanded, stride, count, inner_width, operands, parameters)
+            quantize_scaled_rows(scales, queries, stride, count, inner_width, operands, parameters)
             for head_index in range(inner_width // head_width):
                 channel = head_index * head_width
-                contexts, gain = expanded + 2 * channel, gains + 2 * head_index
+                contexts, gain = queries + 2 * channel, gains + 2 * head_index
                 pack_keys(contexts + part_size, stride, token_count, head_width, gain, matrix)
                 left = operands + operand_size_bytes * channel, inner_width, parameters, count
                 multiply_to_int16(*left, matrix, head_width, key_count, scores, key_count)
@@ -133,12 +146,14 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Callable[...
                 pack_values(*values, scales + offset, centers + offset, matrix)
                 left = weights, key_count, weight_parameters, count
                 multiply_to_int16(*left, matrix, token_count, head_width, contexts, stride)
+            quantize_rows(queries, stride, count, inner_width, operands, parameters)
 
+        operands, parameters = buffers.operands, buffers.row_parameters
         for index in range(len(blocks)):
             (
                 stride,
                 inner_width,
-                max_count,
+                is_first_only,
                 gelu_shift,
                 expand,
                 gains,
@@ -147,25 +162,47 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Callable[...
                 residual_gains,
                 norm,
             ) = blocks[index]
-            count = min(token_count, max_count)
-            quantize_rows(state, width, token_count, width, operands, parameters)
-            left = operands, width, parameters, token_count
-            multiply_to_int16(*left, expand, width, stride, expanded, stride)
-            if not gains:
-                apply_gelu(gelu_shift, expanded, stride, count, stride, operands, parameters)
-            else:
-                apply_attention(gains, bias, stride, inner_width, count)
-                quantize_rows(expanded, stride, count, inner_width, operands, parameters)
-            left = operands, inner_width, parameters, count
-            multiply_to_int32(*left, project, inner_width, width, updates, width)
-            add_residuals(updates, count, width, residual_gains, state)
-            normalize_tokens(updates, count, width, channel_count, norm, state)
-        encode_state(state, token_count, width, buffers.activation)
+            # The first tokens of the sequences are not adjacent, so they share no product.
+            step = 1 if is_first_only else sequence_count
+            for first in range(0, sequence_count, step):
+                first_row = row_starts[first]
+                row_count = row_starts[first + step] - first_row
+                state = buffers.state + 2 * width * first_row
+                count = 1 if is_first_only else row_count
+                input_count = row_count if gains else count
+                quantize_rows(state, width, input_count, width, operands, parameters)
+                left = operands, width, parameters, input_count
+                multiply_to_int16(*left, expand, width, stride, expanded, stride)
+                if gains:
+                    for sequence_index in range(first + step - 1, first - 1, -1):
+                        start = row_starts[sequence_index]
+                        length = row_starts[sequence_index + 1] - start
+                        apply_attention(
+                            gains, bias, inner_width, start - first_row, length, min(length, count)
+                        )
+                else:
+                    for row in range(0, count, CHUNK_ROW_COUNT):
+                        apply_gelu(
+                            gelu_shift,
+                            expanded + 2 * stride * row,
+                            stride,
+                            min(count - row, CHUNK_ROW_COUNT),
+                            stride,
+                            operands + operand_size_bytes * stride * row,
+                            parameters + matrices.ROW_PARAMETERS_SIZE_BYTES * row,
+                        )
+                left = operands, inner_width, parameters, count
+                multiply_to_int32(*left, project, inner_width, width, updates, width)
+                for row in range(0, count, CHUNK_ROW_COUNT):
+                    chunk = updates + 4 * width * row, min(count - row, CHUNK_ROW_COUNT), width
+                    add_residuals(*chunk, residual_gains, state + 2 * width * row)
+                    normalize_tokens(*chunk, channel_count, norm, state + 2 * width * row)
+        encode_state(buffers.state, total_count, width, buffers.activation)
 
     dimensions_type, buffers_type = (
         types.NamedUniTuple(types.int64, len(record._fields), record)
         for record in (Dimensions, Buffers)
     )
     return compile_kernel(
-        run_blocks, dimensions_type, BLOCK_TABLE, types.int64, buffers_type, types.int64
+        run_blocks, dimensions_type, BLOCK_TABLE, types.int64, buffers_type, ROW_STARTS
     )

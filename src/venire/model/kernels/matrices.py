@@ -98,12 +98,12 @@ def _emit_panels(
         INT64(count * _count_group_bytes(backend)), builder.add(full_count, INT64(1))
     )
     prefetch_stride = builder.add(prefetch_stride, INT64(2))
-    group_count = backend.count_groups(product.input_count, backend.group_size)
+    group_count = _count_input_groups(backend, product.input_count)
     *panels, next_panel = (
         _locate_panel(backend, product.matrix, group_count, builder.add(first_index, INT64(index)))
         for index in range(count + 1)
     )
-    cursor = backend.allocate_variable(next_panel)
+    cursor, unroll_count = backend.allocate_variable(next_panel), backend.unroll_count
     for start, tile_count, row_count in (
         (INT64(0), full_count, backend.tile_row_count),
         (full_row_count, remainder_count, REMAINDER_ROW_COUNT),
@@ -111,11 +111,16 @@ def _emit_panels(
         with backend.emit_loop(tile_count) as tile_index:
             first_row = builder.add(start, builder.mul(tile_index, INT64(row_count)))
             tile = _Tile(backend, product, panels, first_row, row_count)
-            with backend.emit_loop(group_count) as group_index:
-                address = backend.offset_pointer(builder.load(cursor), prefetch_stride, 1)
-                backend.prefetch_line(address)
+            with backend.emit_loop(builder.udiv(group_count, INT64(unroll_count))) as index:
+                address = backend.offset_pointer(
+                    builder.load(cursor), prefetch_stride, unroll_count
+                )
                 builder.store(address, cursor)
-                tile.accumulate_group(group_index)
+                for line_index in range(max(unroll_count // 2, 1)):
+                    backend.prefetch_line(backend.offset_pointer(address, line_index))
+                first_group = builder.mul(index, INT64(unroll_count))
+                for offset in range(unroll_count):
+                    tile.accumulate_group(builder.add(first_group, INT64(offset)))
             column = builder.mul(first_index, INT64(backend.panel_vector_count))
             tile.store_outputs(column, output_type)
 
@@ -234,7 +239,7 @@ def pack_values(
     """Pack one head's int16 `levels` as [token, channel]."""
     builder, group_size = backend.builder, backend.group_size
     bit_count = 32 // group_size
-    group_count = backend.count_groups(token_count, group_size)
+    group_count = _count_input_groups(backend, token_count)
     with backend.emit_loop(backend.count_groups(head_width, LANE_COUNT)) as column_index:
 
         def load_channels(row: ir.Value) -> ir.Value:
@@ -276,6 +281,12 @@ class _ColumnWriter:
         column = backend.offset_pointer(self._panel, self._vector_index)
         for index, vector in enumerate([backend.builder.load(self._sums), multipliers, bias]):
             backend.store_vector(vector, column, index * backend.panel_vector_count)
+
+
+def _count_input_groups(backend: Backend, input_count: ir.Value) -> ir.Value:
+    """Round up to whole unrolled iterations. Only attention has padding, whose levels are 0."""
+    iteration_count = backend.count_groups(input_count, backend.group_size * backend.unroll_count)
+    return backend.builder.mul(iteration_count, INT64(backend.unroll_count))
 
 
 def _count_group_bytes(backend: Backend) -> int:

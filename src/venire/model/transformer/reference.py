@@ -6,10 +6,10 @@ activation holds the state of only one window.
 """
 
 import struct
-from collections.abc import Sequence
-from typing import Final
+from collections import defaultdict
+from collections.abc import Generator, Sequence
+from typing import Final, TypeAlias
 
-from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
 from venire.model.transformer.combiners import create_combiner, resize_data
 from venire.model.transformer.tokenizers.factory import create_tokenizer
@@ -30,6 +30,12 @@ LAST_INDEX: Final = SEGMENT_COUNT - 1
 # header has the sizes of the first two, and a flag that is 0 if the input has exactly one window.
 ACTIVATION_HEADER: Final = struct.Struct(f"{INPUT_SIZE_FORMAT.format}I?")
 
+# The tokens for stage 0, and otherwise an encoded state.
+StageSource: TypeAlias = bytes | TokenSequence
+# Yields each stage's index and source, receives its result, and returns the segment's output. So
+# the requests of a batch can run a stage together.
+_Request: TypeAlias = Generator[tuple[int, StageSource], bytes, bytes]
+
 
 class ReferenceEncoder:
     def __init__(self, manifest: ModelManifest, weights: EncoderWeights) -> None:
@@ -39,24 +45,40 @@ class ReferenceEncoder:
 
     def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
         run_request = self._run_windows if self._manifest.has_windows else self._run_plain_text
-        return [run_request(segment_index, data) for data in inputs]
+        requests = [run_request(segment_index, data) for data in inputs]
+        outputs = [b""] * len(inputs)
+        results: dict[int, bytes | None] = dict.fromkeys(range(len(inputs)))
+        while results:
+            # By stage, the source of each request that runs that stage next.
+            stages: dict[int, dict[int, StageSource]] = defaultdict(dict)
+            for index, result in results.items():
+                try:
+                    stage_index, source = requests[index].send(result)  # type: ignore[arg-type]
+                    stages[stage_index][index] = source
+                except StopIteration as stop:
+                    outputs[index] = stop.value
+            results = {}
+            for stage_index, sources in stages.items():
+                states = self._run_stage(stage_index, list(sources.values()))
+                results.update(zip(sources, states, strict=True))
+        return outputs
 
-    def _run_plain_text(self, segment_index: int, data: bytes) -> bytes:
+    def _run_plain_text(self, segment_index: int, data: bytes) -> _Request:
         """A text of too many tokens is not computed: its activations and output are their count."""
         config = self._weights.config
         if segment_index == 0:
             token_ids = self._tokenizer.encode_text(data)
             if len(token_ids) > config.max_token_count:
                 return len(token_ids).to_bytes(TOKEN_COUNT_SIZE_BYTES)
-            return self._run_stage(0, TokenSequence(token_ids))
+            return (yield 0, TokenSequence(token_ids))
         is_last = segment_index == LAST_INDEX
         if len(data) == TOKEN_COUNT_SIZE_BYTES:
             return resize_data(data, self._manifest.output_size_bytes) if is_last else data
-        output = self._run_stage(segment_index, data)
+        output = yield segment_index, data
         token_count = len(data) // config.token_size_bytes
         return token_count.to_bytes(TOKEN_COUNT_SIZE_BYTES) + output if is_last else output
 
-    def _run_windows(self, segment_index: int, data: bytes) -> bytes:
+    def _run_windows(self, segment_index: int, data: bytes) -> _Request:
         config = self._weights.config
         source, totals, state, is_single = (
             _decode_activation(data) if segment_index else (data, b"", b"", False)
@@ -69,7 +91,7 @@ class ReferenceEncoder:
             token_count = min(len(state) // config.token_size_bytes, config.max_token_count)
             token_count = max(token_count, CONTROL_TOKEN_COUNT)
             state = resize_data(state, token_count * config.token_size_bytes)
-            state = self._run_stage(segment_index, state)
+            state = yield segment_index, state
             if is_last:
                 return OUTPUT_HEADER.pack(token_count, 1, 0) + state
             return _encode_activation(source, b"", state, is_single=True)
@@ -79,7 +101,7 @@ class ReferenceEncoder:
             window_index, stage_index = divmod(step, SEGMENT_COUNT)
             sequence = windows.get_sequence(window_index)
             state = resize_data(state, len(sequence.token_ids) * config.token_size_bytes)
-            state = self._run_stage(stage_index, state if stage_index else sequence)
+            state = yield stage_index, state if stage_index else sequence
             if stage_index == LAST_INDEX:
                 totals, state = combiner.add_window(totals, window_index, state), b""
         if is_last:
@@ -87,19 +109,17 @@ class ReferenceEncoder:
         totals, state = totals[: combiner.get_max_size()], state if windows.count else b""
         return _encode_activation(source, totals, state, is_single=windows.count == 1)
 
-    def _run_stage(self, stage_index: int, source: bytes | TokenSequence) -> bytes:
-        """Return the encoded state, or after the last stage the result of `run_head`."""
-        if isinstance(source, bytes):
-            return self._run_blocks(stage_index, source)
-        return self._run_blocks(0, arithmetic.embed_tokens(self._weights, *source))
+    def _run_stage(self, stage_index: int, sources: Sequence[StageSource]) -> list[bytes]:
+        """Return each encoded state, or after the last stage each result of `run_head`."""
+        return [self._run_blocks(stage_index, source) for source in sources]
 
-    def _run_blocks(self, stage_index: int, source: bytes | Tensor) -> bytes:
-        """Run a stage on an encoded state, or stage 0 on the embedded tokens."""
+    def _run_blocks(self, stage_index: int, source: StageSource) -> bytes:
         weights = self._weights
         if isinstance(source, bytes):
             state = arithmetic.decode_state(source, weights.config.token_size_bytes)
         else:
-            state = arithmetic.normalize_tokens(weights, "embedding", source)
+            embedded = arithmetic.embed_tokens(weights, *source)
+            state = arithmetic.normalize_tokens(weights, "embedding", embedded)
         for block_index in self._segment_blocks[stage_index]:
             state = arithmetic.run_block(weights, block_index, state)
         if stage_index == LAST_INDEX:
