@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from tests.model.samples import ENCODER_OPTIONS, TABLES, generate_encoder
 from tests.model.test_encoder import run_segments
@@ -21,7 +22,12 @@ from venire.model.transformer.tokenizers.factory import create_tokenizer
 from venire.model.transformer.windows import Windows
 from venire.model.weights import InvalidModelError
 from venire.protocol.inputs import ModelInput, decode_input
-from venire.protocol.limits import MAX_BATCH_RESULT_SIZE_BYTES, MAX_INPUT_SIZE_BYTES, SEGMENT_COUNT
+from venire.protocol.limits import (
+    DEFAULT_DEADLINE_MS,
+    MAX_BATCH_RESULT_SIZE_BYTES,
+    MAX_INPUT_SIZE_BYTES,
+    SEGMENT_COUNT,
+)
 from venire.protocol.output import Output, Span, build_output, encode_output
 
 MAX_TOKEN_COUNT = ENCODER_OPTIONS["max_token_count"]
@@ -116,6 +122,31 @@ def test_cost_estimates_follow_the_windows():
     assert (
         manifest.estimate_activation_macs(manifest.estimate_activation_size(5000)) == expected_macs
     )
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        pytest.param(ModelInput("." * 3000), id="punctuation"),
+        pytest.param(ModelInput("a " * 1500), id="short words"),
+        pytest.param(ModelInput("a " * 1500, truncate=True), id="truncated"),
+        pytest.param(ModelInput("a " * 1500, " a" * (MAX_TOKEN_COUNT // 2 - 4)), id="long query"),
+    ],
+)
+def test_cost_of_a_task_follows_its_tokens_and_not_its_size(source):
+    manifest = (model := generate_model("softmax")).manifest
+    (output,) = Engine(model).compute_outputs([source])
+    expected_macs = output.window_count * manifest.estimate_segment_macs(5 * (MAX_TOKEN_COUNT - 2))
+    assert manifest.estimate_input_macs(source.encode()) == pytest.approx(expected_macs, rel=0.3)
+
+
+def test_default_deadline_grows_with_the_windows_of_a_large_model():
+    manifest = generate_model("embedding").manifest
+    manifest = replace(
+        manifest, profile=replace(manifest.profile, segment_macs_per_token=2 * 10**6)
+    )
+    assert manifest.compute_default_deadline_ms(b"word " * 1000) == DEFAULT_DEADLINE_MS
+    assert manifest.compute_default_deadline_ms(b"." * 2**16) > 5 * DEFAULT_DEADLINE_MS
 
 
 def test_result_of_any_input_fits_a_log_record(engine):

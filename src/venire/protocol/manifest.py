@@ -7,16 +7,20 @@ from typing import Annotated, Final, Literal, TypeAlias, get_args
 from msgspec import UNSET, Meta, UnsetType
 
 from venire.protocol.encoding import Hash, Record, Uint, hash_fields
-from venire.protocol.inputs import ModelInput
-from venire.protocol.limits import MAX_INPUT_SIZE_BYTES, MAX_LABEL_COUNT, SEGMENT_COUNT
+from venire.protocol.inputs import ModelInput, decode_input
+from venire.protocol.limits import (
+    DEFAULT_DEADLINE_MS,
+    MAX_INPUT_SIZE_BYTES,
+    MAX_LABEL_COUNT,
+    SEGMENT_COUNT,
+)
+from venire.protocol.token_estimate import TYPICAL_TOKEN_SIZE_BYTES, estimate_token_count
 
 LOGIT_SIZE_BYTES: Final = 4
 EMBEDDING_VALUE_SIZE_BYTES: Final = 2
 TOKEN_COUNT_SIZE_BYTES: Final = 4
 # Every tokenized text starts with [CLS] and ends with [SEP].
 CONTROL_TOKEN_COUNT: Final = 2
-# English contract clauses average 4.8 bytes per WordPiece token. The minimum is 1.
-TYPICAL_TOKEN_SIZE_BYTES: Final = 5
 # The bound from an encoder's arithmetic version 2 on. NFKC expands U+FDFA to 18 characters.
 MAX_TOKENS_PER_BYTE: Final = 7
 
@@ -33,6 +37,9 @@ _CARRIED_BYTES_PER_OUTPUT: Final = 8
 _CARRIED_BYTES_PER_TAGGED_TOKEN: Final = 3
 # Consecutive windows share one of this many tokens.
 OVERLAP_DIVISOR: Final = 4
+# A default deadline lets the workers and then the committees run at a quarter of the reference
+# core's 150 million multiply-accumulates per ms.
+_DEADLINE_MS_PER_SEGMENT_MAC: Final = 2 * SEGMENT_COUNT * 4 / 150e6
 
 # A manifest without a profile describes the mixer architecture, whose cost is constant.
 MIXER_SEGMENT_MACS: Final = 4_915_200
@@ -155,6 +162,27 @@ class ModelManifest(Record, frozen=True, omit_defaults=True):
     def estimate_segment_macs(self, text_size: int) -> int:
         """Return the multiply-accumulates of one segment for `text_size` bytes of prose."""
         return self._compute_segment_macs(text_size // TYPICAL_TOKEN_SIZE_BYTES)
+
+    def estimate_input_macs(self, data: bytes) -> int:
+        """Return the multiply-accumulates of one segment for an encoded `ModelInput`."""
+        if (profile := self.profile) is None:
+            return MIXER_SEGMENT_MACS
+        text, query, truncate = decode_input(data)
+        text_count = estimate_token_count(text.encode())
+        # Every window repeats the query, which has at most half of it.
+        query_count = min(
+            estimate_token_count((query or "").encode()), profile.max_token_count // 2
+        )
+        capacity = max(profile.max_token_count - query_count, 1)
+        if truncate or text_count <= capacity:
+            window_capacity = profile.max_token_count - CONTROL_TOKEN_COUNT
+            return self._compute_segment_macs(min(query_count + text_count, window_capacity))
+        return self._compute_segment_macs(text_count * profile.max_token_count // capacity)
+
+    def compute_default_deadline_ms(self, data: bytes) -> int:
+        """Return the deadline of a single request that states none. Only windows can raise it."""
+        macs = self.estimate_input_macs(data) if self.has_windows else 0
+        return max(DEFAULT_DEADLINE_MS, int(macs * _DEADLINE_MS_PER_SEGMENT_MAC))
 
     def estimate_activation_size(self, text_size: int) -> int:
         """Return the size in bytes of the activation of `text_size` bytes of prose."""

@@ -234,6 +234,8 @@ class Task(Message, frozen=True, kw_only=True):
     # If there are sizes, `inputs` is empty, and this is one Zstandard frame of their concatenation.
     input_sizes: Annotated[tuple[InputSize, ...], Meta(max_length=MAX_BATCH_SIZE)] = ()
     compressed_inputs: bytes = b""
+    # Per request, the estimated cost of one segment. If it is empty, the inputs' sizes give that.
+    segment_macs: Annotated[tuple[Uint, ...], Meta(max_length=MAX_BATCH_SIZE)] = ()
 
     def list_input_sizes(self) -> tuple[int, ...]:
         return self.input_sizes or tuple(map(len, self.inputs))

@@ -26,6 +26,8 @@ def list_cumulative_macs(manifest: ModelManifest, task: Task) -> Sequence[int]:
         if not has_texts:
             return range(0, cost * len(sizes) * segment_count + 1, cost)
         costs = [cost] * len(sizes)
+    elif len(task.segment_macs) == len(sizes):
+        costs = list(task.segment_macs)
     elif has_texts:
         costs = list(map(manifest.estimate_segment_macs, sizes))
     else:

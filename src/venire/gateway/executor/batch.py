@@ -104,6 +104,7 @@ class Batch:
             draw=None,
             keyed_salts=tuple([request.key + request.salt for request in requests]),
             inputs=tuple([request.text for request in requests]),
+            segment_macs=tuple([request.segment_macs for request in requests if manifest.profile]),
             segment_count=span,
             is_background=plan.is_background,
             acknowledgement_threshold_ms=latency.compute_threshold_ms(

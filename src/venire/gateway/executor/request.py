@@ -37,6 +37,7 @@ class Request:
     is_behind_backlog: bool = False
     # The executor sets these fields.
     arrival_time_ms: float = 0.0
+    segment_macs: int = 0
     reference_ms: float = 0.0  # The time of one segment's arithmetic on the reference core.
     cost_ms: float = 0.0
     # Requests whose shares sum to 1 or less fit one task, one claim and one log entry.
@@ -48,7 +49,8 @@ class Request:
         """`slowdown` is the pool's, against the reference core."""
         text_size = len(self.text)
         size_bytes = text_size + (SEGMENT_COUNT - 1) * manifest.estimate_activation_size(text_size)
-        self.reference_ms = manifest.estimate_segment_macs(text_size) / REFERENCE_MACS_PER_MS
+        self.segment_macs = manifest.estimate_input_macs(self.text)
+        self.reference_ms = self.segment_macs / REFERENCE_MACS_PER_MS
         self.batch_share = max(
             1 / (MAX_BATCH_SIZE + 0.5),
             text_size / MAX_BATCH_TEXT_SIZE_BYTES,
