@@ -21,13 +21,13 @@ class InstallError(VenireError):
 
 
 def list_installed_executables(name: str) -> list[Path]:
-    completion_paths = sorted(_get_cache_directory().glob(f"{name}*/installed"))
+    completion_paths = sorted(get_cache_directory().glob(f"{name}*/installed"))
     return [path.parent / "bin" / name for path in completion_paths]
 
 
 def install_executable(name: str, requirement: str, strategy: Strategy = "lowest-direct") -> Path:
     """Return the executable `name`, installing a match of `requirement` on first use."""
-    cache_directory = _get_cache_directory()
+    cache_directory = get_cache_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
     prefix = cache_directory / f"{name}-{hashlib.sha256(requirement.encode()).hexdigest()[:8]}"
     executable_path = prefix / "bin" / name
@@ -49,7 +49,7 @@ def install_executable(name: str, requirement: str, strategy: Strategy = "lowest
     return executable_path
 
 
-def _get_cache_directory() -> Path:
+def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "venire"
 
 

@@ -1,11 +1,15 @@
-"""Compilation with Numba: one signature per kernel, at once, and with no cache on disk."""
+"""Compilation with Numba: one signature per kernel, compiled at once."""
 
+import pickle
+import sys
 from collections.abc import Callable
 from typing import Any, Final
 
 from llvmlite import ir
-from numba import njit, types
+from numba import __version__, njit, types
 from numba.core import cgutils
+from numba.core.compiler import CompileResult
+from numba.core.registry import cpu_target
 from numba.extending import intrinsic
 
 from venire.model.kernels.vectors import INT8, INT64, VECTOR_SIZE_BYTES, VectorBuilder
@@ -20,8 +24,31 @@ def compile_kernel(function: Callable[..., None], *argument_types: Any) -> Calla
     The result never recompiles. It reads its arguments through the buffer protocol and checks no
     bounds, so the caller must pass contiguous buffers of the right size.
     """
+    kernel: Callable[..., None] = compile_function(function, *argument_types).entry_point
+    return kernel
+
+
+def compile_function(function: Callable[..., None], *argument_types: Any) -> Any:
+    """Return Numba's `CompileResult`, whose `entry_point` is the kernel."""
     dispatcher = njit(function, nogil=True, error_model="numpy", no_cfunc_wrapper=True, _nrt=False)
-    kernel: Callable[..., None] = dispatcher.compile(types.void(*argument_types))
+    dispatcher.compile(types.void(*argument_types))
+    return dispatcher.overloads[argument_types]
+
+
+def describe_compiler() -> str:
+    """Return what a serialized kernel depends on, apart from its source."""
+    return repr((sys.version, __version__, cpu_target.target_context.codegen().magic_tuple()))
+
+
+def serialize_kernel(result: Any) -> bytes:
+    """Numba's own cache does the same, but it cannot identify a closure over intrinsics."""
+    return pickle.dumps(result._reduce())
+
+
+def deserialize_kernel(data: bytes) -> Callable[..., None]:
+    """`data` is executable, so it must come from `serialize_kernel`."""
+    result = CompileResult._rebuild(cpu_target.target_context, *pickle.loads(data))
+    kernel: Callable[..., None] = result.entry_point
     return kernel
 
 

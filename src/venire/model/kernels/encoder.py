@@ -1,14 +1,13 @@
 """The kernel that runs one segment of an encoder on stacked sequences, without the GIL."""
 
-from collections.abc import Callable
 from functools import cache
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 from numba import types
 
 from venire.model.kernels import matrices, quantization, states
 from venire.model.kernels.backends import Backend
-from venire.model.kernels.compiler import compile_kernel, define_subroutine
+from venire.model.kernels.compiler import compile_function, define_subroutine
 from venire.model.kernels.vectors import WORD_SIZE_BYTES
 from venire.model.tensors import Tensor
 from venire.model.transformer.architecture import WIDTH_MULTIPLE
@@ -60,7 +59,8 @@ ROW_STARTS: Final = types.Array(types.int64, 1, "C")
 
 
 @cache
-def compile_encoder_kernel(backend: type[Backend], version: int) -> Callable[..., None]:
+def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
+    """Return the result of `compile_function`."""
     add_position_bias = define_subroutine(quantization.add_position_bias, backend)
     add_residuals = define_subroutine(states.add_residuals, backend)
     apply_gelu = define_subroutine(
@@ -203,6 +203,6 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Callable[...
         types.NamedUniTuple(types.int64, len(record._fields), record)
         for record in (Dimensions, Buffers)
     )
-    return compile_kernel(
+    return compile_function(
         run_blocks, dimensions_type, BLOCK_TABLE, types.int64, buffers_type, ROW_STARTS
     )

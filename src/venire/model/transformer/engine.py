@@ -34,8 +34,8 @@ class TunedEncoder(ReferenceEncoder):
             tensors |= segment.tensors
         # NumPy computes the embedding and the head, from these copies of their tensors.
         self._weights = weights._replace(tensors=tensors)
-        run_kernel = compile_encoder_kernel(backend, weights.arithmetic_version)  # type: ignore[arg-type]
-        self._runner = StackRunner(run_kernel, self._weights, weights)
+        kernel = compile_encoder_kernel(backend, weights.arithmetic_version)  # type: ignore[arg-type]
+        self._runner = StackRunner(kernel.entry_point, self._weights, weights)
         self._block_tables = [self._runner.block_table[item] for item in self._segment_blocks]
 
     def _run_stage(self, stage_index: int, sources: Sequence[StageSource]) -> list[bytes]:

@@ -8,6 +8,7 @@ import json
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from importlib.resources import files
 from itertools import groupby
 from typing import Final
@@ -57,12 +58,16 @@ _NAME_START: Final = re.compile(
     r"(?<![A-Za-z])(?!(?:Hour|Day|Week|Month|Year)s? )(?:[A-Z][A-Za-z]+|(?:Mrs?|Ms|Dr|[A-Z])\.) \Z"
 )
 DIGIT: Final = re.compile("[0-9]")
+# A long contract has about as many distinct words.
+_CACHED_WORD_COUNT: Final = 4096
 
 
+@lru_cache(_CACHED_WORD_COUNT)
 def is_in_class(word: str, *class_names: str) -> bool:
     return any(_CLASSES[name].fullmatch(word) for name in class_names)
 
 
+@lru_cache(_CACHED_WORD_COUNT)
 def is_ordinary_word(word: str) -> bool:
     """Return whether `word` is known to be English, in any case."""
     if not _ENGLISH_WORD.fullmatch(word):
