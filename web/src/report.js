@@ -53,7 +53,7 @@ export async function createReport(inputs, reportProgress) {
 function createBundleReport(bundleJson, genesis, documentBytes, reportProgress) {
   try {
     const bundle = parseBundle(bundleJson, "bundle");
-    const { reviewId, results } = verifyBundle(bundle, genesis, reportProgress);
+    const { reviewId, results, questions } = verifyBundle(bundle, genesis, reportProgress);
     const rows = assignSections(
       bundle.replies.map((reply, index) => describeReply(reply, results[index], index)),
     );
@@ -66,6 +66,7 @@ function createBundleReport(bundleJson, genesis, documentBytes, reportProgress) 
       documentHash: bytesToHex(bundle.document.sha256),
       failure: findDocumentFailure(bundle, documentBytes),
       rows,
+      questions,
       omissions: bundle.reading?.omissions ?? null,
       warnings: listWarnings(rows),
     };

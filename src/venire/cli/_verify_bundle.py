@@ -9,6 +9,7 @@ from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
 from venire.review.errors import BundleError
 from venire.review.findings import list_findings, list_warnings
+from venire.review.passages import list_passages
 from venire.review.reading import REASONS
 
 
@@ -52,6 +53,11 @@ def verify_bundle_file(
     findings = list_findings(bundle, document)
     if not (unproven_count := sum(not finding.is_proven for finding in findings)):
         click.echo(f"Verified all {len(findings)} clauses and their order.")
+    if questions := bundle.list_questions():
+        click.echo(
+            f"Verified that {len(questions)} questions were asked about all clauses, and the "
+            f"{len(list_passages(bundle))} passages that answer them."
+        )
     kind_counts = Counter(item.kind for clause in bundle.clauses for item in clause.replacements)
     if kind_counts:
         counts = ", ".join(f"{kind} {count}" for kind, count in kind_counts.most_common())

@@ -17,6 +17,7 @@ from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
 from venire.protocol.limits import MAX_DEADLINE_MS
 from venire.review.batch import BatchResult, preview_contracts, review_contracts
 from venire.review.manifest import INDEX_NAME
+from venire.review.question_file import read_questions
 from venire.review.tasks import ReviewOptions
 
 
@@ -32,6 +33,18 @@ from venire.review.tasks import ReviewOptions
 )
 @click.option(
     "--model", metavar="NAME|ID", help="Use and pin this classifier, not the tenant's default."
+)
+@click.option(
+    "--questions",
+    "questions_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="Also extract the passages that answer these questions, one per line.",
+)
+@click.option(
+    "--question-model",
+    metavar="NAME|ID",
+    show_default="the network's only model for question answering",
+    help="The model for --questions.",
 )
 @add_min_confidence_option
 @click.option(
@@ -70,6 +83,8 @@ def command(
     genesis_path: Path | None,
     output_directory: Path,
     model: str | None,
+    questions_path: Path | None,
+    question_model: str | None,
     min_confidence: float | None,
     has_redaction: bool,
     names: tuple[str, ...],
@@ -82,14 +97,18 @@ def command(
     Writes an HTML report, a CSV and an evidence bundle for each file, and for a directory also a
     table, an index page and a manifest. After an interruption, run
     the same command to resume. Volunteers can read the redacted clauses, which are sent in random
-    order.
+    order. With --questions, they also read runs of consecutive clauses, and the questions.
     """
+    if question_model and not questions_path:
+        raise click.UsageError("--question-model has no effect without --questions.")
     if names and not has_redaction:
         raise click.UsageError("--redact-name has no effect with --no-redaction.")
     if not (is_dry_run or (gateway_urls and api_key and genesis_path)):
         raise click.UsageError("Pass --config, or --url, --genesis and VENIRE_API_KEY.")
     options = ReviewOptions(
         model=model,
+        questions=read_questions(questions_path) if questions_path else (),
+        question_model=question_model,
         min_confidence=min_confidence,
         has_redaction=has_redaction,
         names=names,
@@ -100,7 +119,8 @@ def command(
 
     def print_texts(path: Path, texts: list[str]) -> None:
         previewed_paths.append(path)
-        click.echo(f"{click.format_filename(path)}: {len(texts)} clauses, not sent", err=True)
+        clause_count = len(texts) - len(options.questions)
+        click.echo(f"{click.format_filename(path)}: {clause_count} clauses, not sent", err=True)
         click.echo("\n".join(map(escape_text, texts)))
 
     async def review_source() -> None:
@@ -153,9 +173,10 @@ def _print_result(result: BatchResult, output_directory: Path) -> None:
     for path, summary in sorted(result.summaries.items()):
         report_name = escape_text(click.format_filename(result.report_paths[path]))
         categorized_count = sum(summary.category_counts.values())
-        click.echo(
-            f"{report_name}: {summary.clause_count} clauses, {categorized_count} with a category"
-        )
+        line = f"{report_name}: {summary.clause_count} clauses, {categorized_count} with a category"
+        if counts := summary.passage_counts:
+            line += f", passages for {sum(map(bool, counts))} of {len(counts)} questions"
+        click.echo(line)
         for warning in summary.warnings:
             click.echo(f"WARNING {report_name}: {warning}", err=True)
     print_causes("SKIPPED", result.skipped_paths)

@@ -10,7 +10,7 @@ from pathlib import Path
 from venire.client import AsyncClient
 from venire.protocol.encoding import hash_fields
 from venire.review.bundle import BUNDLE_VERSION
-from venire.review.certification import pin_model
+from venire.review.certification import pin_model, pin_question_model
 from venire.review.discovery import Selection, select_files
 from venire.review.errors import DocumentError, RedactionError
 from venire.review.outputs import get_output_paths
@@ -50,6 +50,9 @@ async def review_contracts(
     progress, is_room = progress or NoProgress(), source_path.is_dir()
     root, paths, *_ = _select_documents(source_path, result)
     options = replace(options, model=await pin_model(client, options.model))
+    if options.questions:
+        model_id = await pin_question_model(client, options.question_model, options.questions)
+        options = replace(options, question_model=model_id)
     settings_hash = _hash_settings(client, options)
     tasks = [
         Review(
@@ -144,6 +147,7 @@ def _hash_settings(client: AsyncClient, options: ReviewOptions) -> bytes:
         *(version("venire"), BUNDLE_VERSION, client.genesis, client.tenant_id),
         ascii((options.has_redaction, sorted(options.names), options.encoding)),
         repr(options.min_confidence),
+        *(options.question_model or "", *options.questions) * bool(options.questions),
     )
 
 

@@ -22,6 +22,7 @@ from venire.review.document import Document, DocumentIdentity, hash_file, read_d
 from venire.review.errors import BundleError
 from venire.review.limits import MAX_BUNDLE_SIZE_BYTES, MAX_CLAUSE_COUNT
 from venire.review.omissions import format_omission_notice
+from venire.review.questions import Questions
 from venire.review.reading import Guess, Omission, Reading
 from venire.review.redaction.legacy_rules import LEGACY_WORD, LegacyReplacementRules
 from venire.review.redaction.replacements import Redaction
@@ -31,6 +32,7 @@ from venire.review.splitting import select_characters
 # Release 0.2.0, the last to write version 2 bundles, cannot read certificates of later rules.
 # The same holds for release 0.3.0 and version 3. Only these certificates allow their weaker rules.
 _MAX_RULES_VERSIONS: Final = {2: 2, 3: 3}
+# A bundle with questions has the next version.
 BUNDLE_VERSION: Final = 5
 _STRUCK_NOTICE: Final = format_omission_notice("struck text")
 _REVIEW_ID_TAGS: Final = {2: "redacted-review", 3: "model-review", 4: "review-4"}
@@ -51,7 +53,7 @@ class BatchSummary(NamedTuple):
 
 class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     format: Literal["venire-review"]
-    version: Literal[1, 2, 3, 4, 5]
+    version: Literal[1, 2, 3, 4, 5, 6]
     document: DocumentIdentity
     nonce: Hash
     # Since version 3.
@@ -61,6 +63,9 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     # Since version 5.
     reading: Reading | None = None
     replies: Annotated[tuple[Reply, ...], Meta(min_length=1, max_length=MAX_CLAUSE_COUNT)]
+    # Only in version 6. The answers are in the order of `Questions.list_inputs`.
+    questions: Questions | None = None
+    answers: Annotated[tuple[Reply, ...], Meta(max_length=MAX_CLAUSE_COUNT)] = ()
     epochs: tuple[EpochRecord, ...]
 
     def __post_init__(self) -> None:
@@ -69,7 +74,13 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
         if (self.model_id is None) != (self.version < 3):
             raise ValueError("`model_id` belongs in versions from 3, and in no earlier version")
         if (self.reading is None) != (self.version < 5):
-            raise ValueError("`reading` belongs in version 5, and in no earlier version")
+            raise ValueError("`reading` belongs in versions from 5, and in no earlier version")
+        if (self.questions is None) != (self.version < 6):
+            raise ValueError("`questions` belongs in version 6, and in no earlier version")
+        if self.questions:
+            self.questions.list_excerpts(len(self.replies))
+        if len(self.answers) != (count := self.questions.answer_count if self.questions else 0):
+            raise ValueError(f"`answers` has {len(self.answers)} members, expected {count}")
         entries: tuple[Omission | Guess, ...] = (
             (*self.reading.omissions, *self.reading.guesses) if self.reading else ()
         )
@@ -87,8 +98,20 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
         """Return the original texts."""
         return [clause.text for clause in self.list_redactions()]
 
+    def list_questions(self) -> Sequence[str]:
+        return self.questions.texts if self.questions else ()
+
+    def list_all_replies(self) -> list[Reply]:
+        """A reply's index here is the one in its request ID."""
+        return [*self.replies, *self.answers]
+
+    def describe_reply(self, index: int) -> str:
+        if index < len(self.replies):
+            return f"clause {index + 1}"
+        return f"answer {index - len(self.replies) + 1}"
+
     def list_certificates(self) -> list[Certificate]:
-        proofs = (reply.certificate for reply in self.replies)
+        proofs = (reply.certificate for reply in self.list_all_replies())
         return [proof for proof in proofs if isinstance(proof, Certificate)]
 
     def summarize_batches(self) -> list[BatchSummary]:
@@ -114,21 +137,29 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
             return hash_fields("review", self.nonce, *astuple(self.document), *self.list_clauses())
         if self.model_id and self.reading:
             document = Document(self.document, [], self.reading)
-            return compute_review_id(self.nonce, self.model_id, document, self.clauses)
+            return compute_review_id(
+                self.nonce, self.model_id, document, self.clauses, self.questions
+            )
         fields = (self.nonce, *filter(None, [self.model_id]), *astuple(self.document))
         return hash_fields(_REVIEW_ID_TAGS[self.version], *fields, *self.clauses)
 
 
 def compute_review_id(
-    nonce: bytes, model_id: bytes, document: Document, clauses: Sequence[Redaction]
+    nonce: bytes,
+    model_id: bytes,
+    document: Document,
+    clauses: Sequence[Redaction],
+    questions: Questions | None,
 ) -> bytes:
-    identity = astuple(document.identity)
-    return hash_fields("review-5", nonce, model_id, *identity, document.reading, *clauses)
+    fields = nonce, model_id, *astuple(document.identity), document.reading
+    if questions:
+        return hash_fields("review-6", *fields, questions, *clauses)
+    return hash_fields("review-5", *fields, *clauses)
 
 
-def format_request_id(review_id: bytes, clause_index: int) -> str:
-    """Return the ID of a clause's first request, which is a prefix of every resubmission's ID."""
-    return f"review:{review_id.hex()}:{clause_index}:"
+def format_request_id(review_id: bytes, reply_index: int) -> str:
+    """Return the ID of a reply's first request, which is a prefix of every resubmission's ID."""
+    return f"review:{review_id.hex()}:{reply_index}:"
 
 
 def build_bundle(
@@ -138,17 +169,20 @@ def build_bundle(
     clauses: Sequence[Redaction],
     replies: Sequence[Reply],
     get_epoch_record: Callable[[int], EpochRecord | None],
+    questions: Questions | None = None,
 ) -> Bundle:
-    """Return a bundle of `replies` and the epoch records that their verification needs."""
+    """Return a bundle of `replies`, which end with any answers, and the epoch records they need."""
     bundle = Bundle(
         format="venire-review",
-        version=BUNDLE_VERSION,
+        version=6 if questions else BUNDLE_VERSION,
         document=document.identity,
         nonce=nonce,
         model_id=model_id,
         clauses=tuple(clauses),
         reading=document.reading,
-        replies=tuple(replies),
+        replies=tuple(replies[: len(clauses)]),
+        questions=questions,
+        answers=tuple(replies[len(clauses) :]),
         epochs=(),
     )
     epoch_numbers: set[int] = set()
@@ -168,7 +202,7 @@ def read_bundle(path: Path) -> Bundle:
         return decode_strict_json(content.decode("utf-8-sig"), type=Bundle)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         # The cause can quote a member name, which must not control a terminal.
-        message = f"{path} is not a version 1 to 5 review bundle: {str(error)!r:.300}"
+        message = f"{path} is not a version 1 to 6 review bundle: {str(error)!r:.300}"
         raise BundleError("format", message) from error
 
 
@@ -179,46 +213,60 @@ def verify_bundle(
 
     `model` is a name or a hexadecimal ID. In the result, every classification has its confidence.
     """
-    review_id = bundle.compute_review_id()
-    for index, reply in enumerate(bundle.replies):
+    review_id, clause_count = bundle.compute_review_id(), len(bundle.replies)
+    all_replies = bundle.list_all_replies()
+    answer_inputs = bundle.questions.list_inputs(bundle.clauses) if bundle.questions else []
+    for index, reply in enumerate(all_replies):
+        name = bundle.describe_reply(index)
         if not reply.request_id.startswith(format_request_id(review_id, index)):
             raise BundleError(
                 "binding",
-                f"the request ID of clause {index + 1} does not match the bundle's content: a "
+                f"the request ID of {name} does not match the bundle's content: a "
                 "clause was dropped, added, moved or changed, or another member differs",
             )
-        if not reply.get_input().is_plain:
-            raise BundleError("binding", f"clause {index + 1} has a query, or may be truncated")
+        if index < clause_count and not reply.get_input().is_plain:
+            raise BundleError("binding", f"{name} has a query, or may be truncated")
     _verify_derivations(bundle)
-    for number, reply in enumerate(bundle.replies, start=1):
+    for index, expected in enumerate(answer_inputs):
+        if bundle.answers[index].get_input() != expected:
+            message = f"answer {index + 1} is not for its question and its whole excerpt"
+            raise BundleError("question", message)
+    for index, reply in enumerate(all_replies):
         if reply.status != "certified":
-            raise BundleError(
-                "status", f"clause {number} has status={reply.status!r}, expected 'certified'"
-            )
+            name = bundle.describe_reply(index)
+            raise BundleError("status", f"{name} has status={reply.status!r}, expected 'certified'")
     verifier = Verifier(genesis, {record.epoch: record for record in bundle.epochs}.get)
     if tenant_id is None and (first_proof := bundle.replies[0].certificate):
         tenant_id = first_proof.tenant_id
     replies = []
-    for number, reply in enumerate(bundle.replies, start=1):
+    for index, reply in enumerate(all_replies):
+        name, expected_model = bundle.describe_reply(index), model if index < clause_count else None
         try:
-            replies.append(verifier.verify_reply(reply, tenant_id=tenant_id, model=model))
+            replies.append(verifier.verify_reply(reply, tenant_id=tenant_id, model=expected_model))
         except MissingEpochError as error:
-            message = f"clause {number}: the bundle has no record of epoch {error.epoch}"
+            message = f"{name}: the bundle has no record of epoch {error.epoch}"
             raise BundleError("reply", message) from error
         except VerificationError as error:
-            raise BundleError("reply", f"clause {number}: {error}") from error
-    _verify_model(bundle)
-    return replace(bundle, replies=tuple(replies))
+            raise BundleError("reply", f"{name}: {error}") from error
+    _verify_models(bundle)
+    for number, reply in enumerate(replies[clause_count:], start=1):
+        if reply.output is None or reply.output.spans is None:
+            raise BundleError("model", f"the model did not read the excerpt of answer {number}")
+    return replace(
+        bundle, replies=tuple(replies[:clause_count]), answers=tuple(replies[clause_count:])
+    )
 
 
-def _verify_model(bundle: Bundle) -> None:
+def _verify_models(bundle: Bundle) -> None:
     model_ids = [certificate.evidence.model_id for certificate in bundle.list_certificates()]
-    expected_id = bundle.model_id or model_ids[0]
-    for number, model_id in enumerate(model_ids, start=1):
+    for index, model_id in enumerate(model_ids):
+        expected_id = bundle.model_id or model_ids[0]
+        if bundle.questions and index >= len(bundle.replies):
+            expected_id = bundle.questions.model_id
         if model_id != expected_id:
+            name = bundle.describe_reply(index)
             raise BundleError(
-                "model",
-                f"clause {number} is from model {model_id.hex()}, expected {expected_id.hex()}",
+                "model", f"{name} is from model {model_id.hex()}, expected {expected_id.hex()}"
             )
 
 

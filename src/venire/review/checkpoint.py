@@ -13,9 +13,9 @@ from venire.protocol.encoding import HASH_SIZE_BYTES, Hash, Uint
 class Checkpoint(msgspec.Struct, forbid_unknown_fields=True):
     version: Literal[1]
     nonce: Hash
-    # By clause index: the number of runs in which every request for the clause was refused.
+    # By reply index: the number of runs in which every request for that reply was refused.
     failed_run_counts: dict[int, Uint]
-    # By each review ID that was derived from `nonce`, so that its requests can be erased.
+    # The number of replies, by each review ID derived from `nonce`, so that they can be erased.
     clause_counts: dict[Hash, Uint] = msgspec.field(default_factory=dict)
 
     def save(self, path: Path) -> None:

@@ -71,7 +71,7 @@ def _list_bundle_ids(path: Path, client: AsyncClient) -> Iterator[str]:
     """Only a verified bundle counts, so that another party's file selects no other request."""
     bundle = verify_bundle(read_bundle(path), client.genesis, tenant_id=client.tenant_id)
     review_id = bundle.compute_review_id()
-    for index, reply in enumerate(bundle.replies):
+    for index, reply in enumerate(bundle.list_all_replies()):
         prefix = format_request_id(review_id, index)
         # The earlier runs' requests were refused, and hold the text too.
         if match := _RUN_COUNT.match(reply.request_id, len(prefix)):

@@ -6,7 +6,7 @@ from venire.errors import VenireError
 from venire.protocol.errors import VerificationError
 
 VerificationStep: TypeAlias = Literal[
-    "format", "binding", "redaction", "status", "reply", "model", "document"
+    "format", "binding", "redaction", "question", "status", "reply", "model", "document"
 ]
 
 

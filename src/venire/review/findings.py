@@ -1,7 +1,7 @@
 """What a report says about each clause, derived from a verified bundle."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from venire.protocol.output import select_category
@@ -9,6 +9,7 @@ from venire.review.bundle import Bundle
 from venire.review.document import Document
 from venire.review.language import is_foreign_language
 from venire.review.omissions import list_omissions
+from venire.review.passages import Passage, list_clause_starts, list_passages, split_marked_text
 from venire.review.reading import REASONS, Guess, Reading
 from venire.review.redaction import Redaction
 from venire.review.redaction.rules import ReplacementRules
@@ -31,6 +32,17 @@ class Finding(NamedTuple):
     # False if a bundle of an earlier version replaces words that can change the clause's meaning.
     is_proven: bool
     guesses: tuple[Guess, ...]
+    # The clause's offset in the terms of `Passage`, and the passages that overlap the clause.
+    start: int
+    passages: tuple[Passage, ...]
+
+    def list_starting_passages(self) -> list[Passage]:
+        return [item for item in self.passages if item.start >= self.start]
+
+    def split_marked_text(self, passage: Passage | None = None) -> Iterator[tuple[str, bool]]:
+        """Mark only `passage`, or by default all."""
+        passages = [passage] if passage else self.passages
+        return split_marked_text(self.clause.text, self.start, passages)
 
     def format_reference(self) -> str:
         return (self.section or f"Clause {self.clause_number}") + " (check wording)" * bool(
@@ -54,7 +66,11 @@ def list_findings(
     guesses = defaultdict(list)
     for guess in reading.guesses if (reading := get_reading(bundle, document)) else ():
         guesses[guess.clause_index].append(guess)
-    findings = []
+    passages = defaultdict(list)
+    for passage in list_passages(bundle):
+        for index in passage.clause_indices:
+            passages[index].append(passage)
+    findings, starts = [], list_clause_starts(bundle.list_clauses())
     sections = assign_sections(bundle.list_clauses())
     rules = ReplacementRules(bundle.list_redactions())
     items = zip(bundle.list_redactions(), bundle.replies, sections, strict=True)
@@ -80,6 +96,8 @@ def list_findings(
                 heading_category=category if is_heading else None,
                 is_proven=is_proven,
                 guesses=tuple(guesses[clause_number - 1]),
+                start=starts[clause_number - 1],
+                passages=tuple(passages[clause_number - 1]),
             )
         )
     return findings

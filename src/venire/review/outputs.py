@@ -59,7 +59,7 @@ def write_reports(
     findings = list_findings(bundle, document, min_confidence=min_confidence)
     report = render_report(bundle, findings, document, min_confidence=min_confidence)
     write_file_atomically(paths.report, report)
-    write_file_atomically(paths.spreadsheet, render_csv(findings))
+    write_file_atomically(paths.spreadsheet, render_csv(findings, bundle.list_questions()))
     return findings
 
 

@@ -11,6 +11,7 @@ from venire.review.bundle import Bundle
 from venire.review.categories import CATEGORIES, format_category, format_confidence
 from venire.review.document import Document
 from venire.review.findings import Finding, get_reading, list_warnings
+from venire.review.passages import list_passages
 from venire.review.reading import REASONS, PageImage
 
 
@@ -28,14 +29,12 @@ def render_report(
     certificates = bundle.list_certificates()
     models = {batch.format_model(): batch for batch in bundle.summarize_batches()}
     manifests = [batch.manifest for batch in models.values()]
-    categories: dict[str, list[Finding]] = {
-        label: [] for manifest in manifests for label in manifest.labels
-    }
+    categories: dict[str, list[Finding]] = {label: [] for label in manifests[0].labels}
     for finding in findings:
         if finding.category is not None:
             categories[finding.category].append(finding)
     time_ms = max(certificate.outcome.header.time_ms for certificate in certificates)
-    reading = get_reading(bundle, document)
+    reading, passages = get_reading(bundle, document), list_passages(bundle)
     page = load_template("report.html").render(
         document=bundle.document,
         review_id=bundle.compute_review_id(),
@@ -49,6 +48,10 @@ def render_report(
         },
         certified_at=datetime.fromtimestamp(time_ms / 1000, UTC),
         findings=findings,
+        questions=[
+            (text, [item for item in passages if item.question_index == index])
+            for index, text in enumerate(bundle.list_questions())
+        ],
         found_categories={label: items for label, items in categories.items() if items},
         other_labels=[label for label, items in categories.items() if not items],
         candidates=_select_candidates(findings),

@@ -3,7 +3,7 @@
 import csv
 import io
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
 import msgspec
@@ -22,6 +22,7 @@ _COLUMNS: Final = (
     "text",
     "guess",
 )
+_PASSAGE_MEMBERS: Final = ("start", "end", "text", "confidence", "request_id")
 # A position where a formula could start. Excel splits lines at semicolons in many locales.
 _FORMULA_START: Final = re.compile(r'(?:^\s*|;)(?="*[-=+@\uff0d\uff1d\uff0b\uff20])')
 _NUMERIC: Final = re.compile(r"[-\d.,/:()%$\u20ac\xa3 ]+")
@@ -45,21 +46,27 @@ def _get_result(finding: Finding) -> tuple[str, str | None, float | None]:
 
 def render_rows(file_name: str, bundle: Bundle, findings: Iterable[Finding]) -> Iterator[bytes]:
     """Yield the contract's lines of a room's table."""
-    start = 0
+    questions = bundle.list_questions()
     for finding, reply in zip(findings, bundle.replies, strict=True):
-        end = start + len(finding.clause.text)
+        start, end = finding.start, finding.start + len(finding.clause.text)
         result = (*_get_result(finding), finding.clause.text, finding.describe_guesses())
         values = (finding.clause_number, finding.section, *result)
         row: dict[str, object] = {"file": file_name, **dict(zip(_COLUMNS, values, strict=True))}
         row |= {"start": start, "end": end, "request_id": reply.request_id, "output": reply.output}
+        if questions:
+            row["passages"] = [
+                {"question": questions[passage.question_index]}
+                | {name: getattr(passage, name) for name in _PASSAGE_MEMBERS}
+                for passage in finding.list_starting_passages()
+            ]
         yield msgspec.json.encode(row) + b"\n"
-        start = end + 1
 
 
-def render_csv(findings: Iterable[Finding]) -> bytes:
+def render_csv(findings: Iterable[Finding], questions: Sequence[str] = ()) -> bytes:
+    """Each question has a column, with a passage in the row of the clause in which it starts."""
     buffer = io.StringIO()
     writer = csv.writer(buffer, quoting=csv.QUOTE_NONNUMERIC)
-    writer.writerow(_COLUMNS)
+    writer.writerow((*_COLUMNS, *map(escape_cell, questions)))
     writer.writerows(
         (
             finding.clause_number,
@@ -69,8 +76,10 @@ def render_csv(findings: Iterable[Finding]) -> bytes:
             "" if confidence is None else confidence,
             escape_cell(finding.clause.text),
             finding.describe_guesses(),
+            *(escape_cell(texts.get(index, "")) for index in range(len(questions))),
         )
         for finding in findings
+        for texts in [{item.question_index: item.text for item in finding.list_starting_passages()}]
         for category, closest_category, confidence in [_get_result(finding)]
     )
     # Without a byte order mark, Excel decodes the file in the system's code page.

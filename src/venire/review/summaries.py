@@ -12,6 +12,7 @@ from venire.review.bundle import Bundle
 from venire.review.document import hash_file
 from venire.review.findings import Finding, list_warnings
 from venire.review.outputs import OutputPaths
+from venire.review.passages import list_passages
 
 
 class Summary(Record, frozen=True):
@@ -25,6 +26,8 @@ class Summary(Record, frozen=True):
     unread_count: int
     category_counts: dict[str, int]
     warnings: list[str]
+    # By question, in their order.
+    passage_counts: tuple[int, ...] = ()
 
 
 class StoredSummary(Record, frozen=True):
@@ -35,6 +38,7 @@ class StoredSummary(Record, frozen=True):
 
 
 def summarize_review(bundle: Bundle, findings: Sequence[Finding]) -> Summary:
+    counts = Counter(item.question_index for item in list_passages(bundle))
     return Summary(
         review_id=bundle.compute_review_id(),
         model_id=bundle.list_certificates()[0].evidence.model_id,
@@ -44,6 +48,7 @@ def summarize_review(bundle: Bundle, findings: Sequence[Finding]) -> Summary:
         unread_count=sum(finding.closest_label is None for finding in findings),
         category_counts=dict(Counter(item.category for item in findings if item.category)),
         warnings=list_warnings(findings),
+        passage_counts=tuple(counts[index] for index in range(len(bundle.list_questions()))),
     )
 
 

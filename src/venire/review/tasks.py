@@ -18,6 +18,7 @@ from venire.review.document import Document, read_document
 from venire.review.errors import DocumentError, IncompleteReviewError, RedactionError
 from venire.review.findings import Finding
 from venire.review.outputs import OutputPaths
+from venire.review.questions import plan_questions
 from venire.review.redaction import Redaction, redact_texts
 from venire.review.redaction.detection import compile_name_pattern
 from venire.review.spreadsheet import render_rows
@@ -53,6 +54,8 @@ class ReviewOptions:
     """The options of `venire review`."""
 
     model: str | None = None
+    questions: Sequence[str] = ()
+    question_model: str | None = None
     min_confidence: float | None = None
     has_redaction: bool = True
     names: Sequence[str] = ()
@@ -62,6 +65,11 @@ class ReviewOptions:
     def __post_init__(self) -> None:
         if isinstance(self.names, str) or (self.names and not self.has_redaction):
             raise ValueError("names must be a sequence of strings, and needs has_redaction")
+        if isinstance(self.questions, str):
+            raise ValueError("questions must be a sequence of strings, not one string")
+        for name in filter(str.strip, self.names):
+            for question in filter(compile_name_pattern(name).search, self.questions):
+                raise RedactionError(f"{question=} would disclose {name=}: it is sent as written")
 
 
 @dataclass(frozen=True)
@@ -92,7 +100,7 @@ class Preview:
             _, clauses = await _prepare_document(self.path, self.options)
         except _FILE_ERRORS as error:
             return str(error)
-        return [clause.redacted_text for clause in clauses]
+        return [*(clause.redacted_text for clause in clauses), *self.options.questions]
 
 
 @dataclass(frozen=True)
@@ -120,7 +128,13 @@ class Review:
         try:
             self.progress.start_stage("Reading the contract")
             document, clauses = await _prepare_document(self.path, self.options)
-            self.progress.start_stage("Certifying clauses", total=len(clauses))
+            questions, label, total = None, "Certifying clauses", len(clauses)
+            if self.options.questions:
+                assert self.options.question_model is not None
+                model_id = bytes.fromhex(self.options.question_model)
+                questions = plan_questions(model_id, self.options.questions, clauses)
+                label, total = f"{label} and answers", total + questions.answer_count
+            self.progress.start_stage(label, total=total)
             await certify_document(
                 client,
                 document,
@@ -129,6 +143,7 @@ class Review:
                 deadline_ms=self.options.deadline_ms,
                 advance_progress=self.progress.advance,
                 model=self.options.model,
+                questions=questions,
                 min_confidence=self.options.min_confidence,
                 handle_stored=store_room_outputs,
             )

@@ -59,6 +59,8 @@ export const BUNDLE_EXPLANATIONS = {
     "The bundle was changed after the review: a clause was edited, added, removed or moved, or the details of the document were changed.",
   redaction:
     "The certified text is not this clause with only names, contact details and numbers replaced, so the result may be for a text with another meaning.",
+  question:
+    "An answer is for another question or another text than the review states, so a passage may have been hidden or replaced.",
   status: "A clause has no certified answer, so the review is incomplete.",
   reply: "The bundle mixes answers that were given to different accounts.",
   model:

@@ -11,6 +11,7 @@ import {
 } from "./explanations.js";
 import { REDACTED_FILTER, RowList } from "./list.js";
 import { renderOmissions } from "./omissions.js";
+import { renderQuestions } from "./questions.js";
 import { formatModel, renderTechnicalCause } from "./rows.js";
 import { renderFindings } from "./summary.js";
 
@@ -204,6 +205,7 @@ function renderBundle(report) {
       "That an HTML report or CSV sent with the bundle is unedited. Compare its review ID, " +
         "summary and clauses with this page.",
     ]),
+    ...(report.questions ? [renderQuestions(report.questions, list)] : []),
     ...renderFindings(rows, list),
     renderOmissions(omissions, list),
   ];

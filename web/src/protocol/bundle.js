@@ -12,6 +12,12 @@ import {
   createRecordParser,
   parseString,
 } from "./parsers.js";
+import {
+  checkAnswerFormat,
+  listAnswerInputs,
+  locatePassages,
+  parseQuestions,
+} from "./questions.js";
 import { parseReading } from "./reading.js";
 import { parseEpochRecord, parseReply } from "./records.js";
 import { parseClause, verifyDerivations } from "./replacements.js";
@@ -21,21 +27,29 @@ export const MAX_REPLY_COUNT = 20_000;
 // Release 0.2.0, the last to write version 2 bundles, cannot read certificates of later rules.
 // The same holds for release 0.3.0 and version 3. Only these certificates allow their weaker rules.
 const MAX_RULES_VERSIONS = { 2: 2, 3: 3 };
-const REVIEW_ID_TAGS = { 2: "redacted-review", 3: "model-review", 4: "review-4", 5: "review-5" };
+const REVIEW_ID_TAGS = {
+  2: "redacted-review",
+  3: "model-review",
+  4: "review-4",
+  5: "review-5",
+  6: "review-6",
+};
 
 const parseBundleFields = createRecordParser(
   {
     format: createEnumParser("venire-review"),
-    version: createEnumParser(1, 2, 3, 4, 5),
+    version: createEnumParser(1, 2, 3, 4, 5, 6),
     document: createRecordParser({ name: parseString, sha256: parseHash, encoding: parseString }),
     nonce: parseHash,
     model_id: createNullableParser(parseHash),
     clauses: createArrayParser(parseClause, 0, MAX_REPLY_COUNT),
     reading: createNullableParser(parseReading),
     replies: createArrayParser(parseReply, 1, MAX_REPLY_COUNT),
+    questions: createNullableParser(parseQuestions),
+    answers: createArrayParser(parseReply, 0, MAX_REPLY_COUNT),
     epochs: createArrayParser(parseEpochRecord),
   },
-  { model_id: null, clauses: [], reading: null },
+  { model_id: null, clauses: [], reading: null, questions: null, answers: [] },
 );
 
 export function parseBundle(value, path) {
@@ -48,8 +62,14 @@ export function parseBundle(value, path) {
   checkStep(
     "format",
     (bundle.reading === null) === bundle.version < 5,
-    `${path}.reading belongs in version 5, and in no earlier version`,
+    `${path}.reading belongs in versions from 5, and in no earlier version`,
   );
+  checkStep(
+    "format",
+    (bundle.questions === null) === bundle.version < 6,
+    `${path}.questions belongs in version 6, and in no earlier version`,
+  );
+  checkAnswerFormat(bundle, path);
   checkStep(
     "format",
     Object.values(bundle.reading ?? {})
@@ -69,11 +89,11 @@ export function parseBundle(value, path) {
 }
 
 /**
- * Verify a parsed bundle. Return its review ID, and each clause's `batch`, `output`, `parts` and
- * `isDoubtful`. Throw the VerificationError of the first failed step.
+ * Verify a parsed bundle. Return its review ID, each clause's `batch`, `output`, `parts` and
+ * `isDoubtful`, and any `questions`. Throw the VerificationError of the first failed step.
  */
 export function verifyBundle(
-  { version, document, nonce, model_id, clauses, reading, replies, epochs },
+  { version, document, nonce, model_id, clauses, reading, replies, questions, answers, epochs },
   genesis,
   reportProgress,
 ) {
@@ -85,24 +105,28 @@ export function verifyBundle(
     document.sha256,
     document.encoding,
     ...(reading ? [reading] : []),
+    ...(questions ? [questions] : []),
   ];
   const reviewId = bytesToHex(
     version === 1
       ? hashFields("review", [...identity, ...clauses.map(({ text }) => text)])
       : hashFields(REVIEW_ID_TAGS[version], [...identity, ...clauses]),
   );
-  replies.forEach(({ request_id, query, truncate }, clauseIndex) => {
-    const prefix = `review:${reviewId}:${clauseIndex}:`;
+  const allReplies = [...replies, ...answers];
+  // A failure names its clause, unless it concerns an answer.
+  const locate = (index) => (index < replies.length ? { clauseIndex: index } : {});
+  allReplies.forEach(({ request_id, query, truncate }, index) => {
+    const prefix = `review:${reviewId}:${index}:`;
     // Any edit changes every prefix, so the error does not identify a clause.
     checkStep(
       "binding",
       request_id.startsWith(prefix),
-      `replies[${clauseIndex}].request_id does not start with ${prefix}`,
+      `the request_id of reply ${index} does not start with ${prefix}`,
     );
     checkStep(
       "binding",
-      query === null && !truncate,
-      `replies[${clauseIndex}] has a query, or may be truncated`,
+      index >= replies.length || (query === null && !truncate),
+      `replies[${index}] has a query, or may be truncated`,
     );
   });
   const hasEarlierRules = (earlierVersion) =>
@@ -112,30 +136,46 @@ export function verifyBundle(
         !(certificate?.outcome.header.rules_version > MAX_RULES_VERSIONS[earlierVersion]),
     );
   const derivations = verifyDerivations(clauses, replies, [2, 3].find(hasEarlierRules) ?? 4);
-  replies.forEach(({ status }, clauseIndex) => {
-    checkStep("status", status === "certified", `status is ${status}`, { clauseIndex });
+  listAnswerInputs(questions, replies).forEach(({ query, text }, index) => {
+    checkStep(
+      "question",
+      answers[index].query === query && answers[index].text === text && !answers[index].truncate,
+      `answers[${index}] is not for its question and its whole excerpt`,
+    );
   });
-  const results = replies.map((reply, clauseIndex) => {
-    reportProgress(clauseIndex, replies.length);
-    const result = verifyClause(verifier, reply, clauseIndex);
+  allReplies.forEach(({ status }, index) => {
+    checkStep("status", status === "certified", `status is ${status}`, locate(index));
+  });
+  const results = allReplies.map((reply, index) => {
+    reportProgress(index, allReplies.length);
+    const result = verifyMember(verifier, reply, locate(index));
     checkStep(
       "reply",
       equalBytes(reply.certificate.tenant_id, replies[0].certificate.tenant_id),
       "tenant_id differs from the first reply's",
-      { clauseIndex },
+      locate(index),
     );
-    return { ...result, ...derivations[clauseIndex] };
+    return { ...result, ...derivations[index] };
   });
-  const expectedModelId = model_id ? bytesToHex(model_id) : results[0].batch.modelId;
-  results.forEach(({ batch: { modelId } }, clauseIndex) => {
+  const clauseModelId = model_id ? bytesToHex(model_id) : results[0].batch.modelId;
+  results.forEach(({ batch: { modelId } }, index) => {
+    const expectedModelId = index < replies.length ? clauseModelId : bytesToHex(questions.model_id);
     checkStep(
       "model",
       modelId === expectedModelId,
       `the answer is from model ${modelId}, expected ${expectedModelId}`,
-      { clauseIndex },
+      locate(index),
     );
   });
-  return { reviewId, results };
+  const answerResults = results.splice(replies.length);
+  if (questions === null) return { reviewId, results };
+  const outputs = answerResults.map(({ output }) => output);
+  outputs.forEach(({ spans }, index) => {
+    checkStep("model", spans !== null, `the model did not read the excerpt of answers[${index}]`);
+  });
+  const partsByClause = results.map(({ parts }) => parts);
+  const items = locatePassages(questions, partsByClause, outputs);
+  return { reviewId, results, questions: { items, model: answerResults[0].batch } };
 }
 
 export function verifyDocument({ document }, documentBytes) {
@@ -147,11 +187,11 @@ export function verifyDocument({ document }, documentBytes) {
   );
 }
 
-function verifyClause(verifier, reply, clauseIndex) {
+function verifyMember(verifier, reply, location) {
   try {
     return verifier.verifyReply(reply);
   } catch (cause) {
     if (!(cause instanceof VerificationError)) throw cause;
-    throw new VerificationError("reply", cause.message, { cause, clauseIndex });
+    throw new VerificationError("reply", cause.message, { cause, ...location });
   }
 }
