@@ -1,0 +1,85 @@
+"""Time the review of a room on a local network, its repetition and its verification.
+
+Usage: python -m benchmarks.room SOURCE_DIRECTORY CONTRACT_COUNT [REVIEW_OPTION ...]
+
+Each contract is a random run of lines of the .txt files in SOURCE_DIRECTORY, with about the
+distribution of CUAD's sizes. Memory is the peak proportional set size of the command's processes.
+"""
+
+import resource
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import psutil
+
+from venire.cluster.launcher import LocalCluster
+
+NODE_COUNT = 10
+MEDIAN_LENGTH = 33_000
+LENGTH_SIGMA = 0.95
+SAMPLE_INTERVAL_S = 1
+
+
+def write_room(source_directory, directory, contract_count):
+    text = "\n".join(path.read_text() for path in sorted(source_directory.glob("*.txt")))
+    random = Random(0)
+    for index in range(contract_count):
+        length = min(int(MEDIAN_LENGTH * random.lognormvariate(0, LENGTH_SIGMA)), len(text))
+        start = text.rfind("\n", 0, random.randint(0, len(text) - length)) + 1
+        path = directory / f"{index // 100}" / f"{index}.txt"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(f"Agreement {index}\n\n{text[start : start + length]}")
+
+
+def measure_pss_bytes(process):
+    size_bytes = 0
+    with suppress(psutil.NoSuchProcess):
+        for item in (process, *process.children(recursive=True)):
+            with suppress(psutil.NoSuchProcess):
+                size_bytes += item.memory_full_info().pss
+    return size_bytes
+
+
+def measure_command(name, *arguments):
+    start_s, start_usage = time.monotonic(), resource.getrusage(resource.RUSAGE_CHILDREN)
+    with tempfile.TemporaryFile("w+") as output:
+        command, peak_bytes = [sys.executable, "-m", "venire", *arguments], 0
+        process = psutil.Popen(command, stdout=output, stderr=output)
+        while process.poll() is None:
+            peak_bytes = max(peak_bytes, measure_pss_bytes(process))
+            with suppress(psutil.TimeoutExpired):
+                process.wait(SAMPLE_INTERVAL_S)
+        output.seek(0)
+        lines = output.read().splitlines()
+    if process.returncode:
+        sys.exit("\n".join(lines[-5:]))
+    cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - sum(start_usage[:2])
+    duration_s = time.monotonic() - start_s
+    print(f"{name}: {duration_s:.1f} s, {cpu_s:.0f} CPU s, {peak_bytes / 1e6:.0f} MB", flush=True)
+    return lines
+
+
+def main():
+    with tempfile.TemporaryDirectory() as directory_name:
+        room, output, network = (Path(directory_name, name) for name in ("room", "review", "net"))
+        write_room(Path(sys.argv[1]), room, int(sys.argv[2]))
+        cluster = LocalCluster(network)
+        cluster.create(NODE_COUNT)
+        cluster.up()
+        try:
+            arguments = room, "--config", cluster.config_path, "--output", output, *sys.argv[3:]
+            measure_command("Review", "review", *arguments)
+            measure_command("Repetition", "review", *arguments)
+        finally:
+            cluster.down()
+        lines = measure_command("Verification", "verify", output, "--genesis", cluster.genesis_path)
+        size_bytes = sum(path.stat().st_size for path in output.rglob("*"))
+        print(f"{lines[-2]}\nOutputs: {size_bytes / 1e6:.0f} MB")
+
+
+if __name__ == "__main__":
+    main()
