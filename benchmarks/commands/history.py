@@ -22,7 +22,7 @@ import click
 from msgspec.structs import replace
 
 from benchmarks.audit import ANSWERS_PER_TICK, TICK_INTERVAL_MS
-from tests.support.disks import link_store, move_all_payloads
+from tests.support.disks import move_all_payloads
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.cluster.bench.texts import derive_text, generate_texts
@@ -31,7 +31,7 @@ from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.config import GatewayConfig
 from venire.ledger.ledger import Ledger
-from venire.ledger.rocks import RocksStore
+from venire.ledger.rocks import RocksStore, link_store
 from venire.log.client import LogClient
 from venire.log.messages import MAX_WRITE_RECORD_COUNT
 from venire.protocol import bls, entries, requests

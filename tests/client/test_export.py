@@ -1,7 +1,9 @@
 import asyncio
 import contextlib
+from io import BytesIO
 
 import pytest
+from msgspec import json
 from msgspec.json import encode
 from msgspec.structs import replace
 
@@ -10,6 +12,9 @@ from tests.support.network import InMemoryNetwork
 from venire.client import export, public_log
 from venire.client.config import ClientConfigError
 from venire.client.export import export_public_log
+from venire.client.required_epochs import read_required_epochs
+from venire.protocol.epochs import CHECKPOINT_INTERVAL
+from venire.protocol.errors import VerificationError
 
 
 @pytest.fixture(autouse=True)
@@ -100,8 +105,8 @@ async def test_overlapping_exports_leave_no_short_page(network, tmp_path, monkey
             written_event.set()
             await first
 
-    original, started_event, written_event = export._export_series, asyncio.Event(), asyncio.Event()
-    monkeypatch.setattr(export, "_export_series", export_series)
+    original, started_event, written_event = export._export_pages, asyncio.Event(), asyncio.Event()
+    monkeypatch.setattr(export, "_export_pages", export_series)
     while not len(network.list_rounds()) % 3:
         network.infer(f"Before {len(network.list_rounds())}.")
     async with serve_gateways(network, 1) as [gateway]:
@@ -111,3 +116,68 @@ async def test_overlapping_exports_leave_no_short_page(network, tmp_path, monkey
             network.infer(f"After {index}.")
         await export_public_log(gateway.url, tmp_path)
     assert encode(list(public_log.iterate_rounds(tmp_path))) == encode(network.list_rounds())
+
+
+async def test_interrupted_export_reads_no_recorded_page_again(network, tmp_path, monkeypatch):
+    def read_first_pages(path, series, first_number):
+        if series.name == "rounds":
+            first_numbers.append(first_number)
+            if len(first_numbers) == 3:
+                raise OSError("interrupted")
+        return []
+
+    first_numbers = []
+    monkeypatch.setattr(export, "_PAGES_PER_MANIFEST", 1)
+    monkeypatch.setattr(export, "_read_valid_lines", read_first_pages)
+    for index in range(4):
+        network.infer(f"Clause {index}.")
+    async with serve_gateways(network, 1) as [gateway]:
+        with pytest.raises(OSError, match="interrupted"):
+            await export_public_log(gateway.url, tmp_path)
+        manifest = public_log.read_manifest(tmp_path)
+        assert (manifest.round, manifest.is_current) == (6, False)
+        await export_public_log(gateway.url, tmp_path)
+    assert first_numbers[:4] == [1, 4, 7, 7]
+    assert encode(list(public_log.iterate_rounds(tmp_path))) == encode(network.list_rounds())
+
+
+async def test_export_for_answers_fetches_only_their_epochs(tmp_path):
+    network = InMemoryNetwork(planned_size=20)
+    (genesis_path := tmp_path / "genesis.json").write_bytes(encode(network.genesis))
+    node = None
+    while network.ledger.header.epoch <= CHECKPOINT_INTERVAL:
+        node = network.keys.create_node(replaced=node)
+        for entry in (node.join, network.keys.sign_leave(node)):
+            assert network.log.append_entry(entry)
+            network.log.advance_epoch()
+    reply = network.infer("A late clause.")
+    network.add_nodes(1)
+    epoch = reply.certificate.draw.header.epoch
+    required_epochs = read_required_epochs(BytesIO(json.format(encode([reply]))))
+    async with serve_gateways(network, 1) as [gateway]:
+        await export_public_log(gateway.url, tmp_path, required_epochs=required_epochs)
+        assert gateway.targets[1:] == [f"/v1/log/epochs?first=256&count={epoch - 255}"]
+        public_log.load_verifier(tmp_path, genesis_path).verify_reply(reply)
+        manifest = await export_public_log(gateway.url, tmp_path, include_rounds=False)
+    assert all(map(public_log.create_epoch_loader(tmp_path), range(manifest.epoch + 1)))
+    assert manifest.epoch > epoch
+
+
+async def test_export_for_answers_names_a_foreign_or_future_one(network, tmp_path):
+    network_id = network.ledger.header.network_id
+    async with serve_gateways(network, 1) as [gateway]:
+        for epochs, cause in (
+            ({0: bytes(32)}, "is from network 00"),
+            ({99: network_id}, "epoch=99"),
+        ):
+            with pytest.raises(public_log.PublicLogError, match=cause):
+                await export_public_log(gateway.url, tmp_path, required_epochs=epochs)
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [(b"", "holds no reply"), (b'\n{"text": "a"}\n', "line 2 holds no reply"), (b"{a}", "line 1")],
+)
+def test_file_without_replies_is_refused(content, cause):
+    with pytest.raises(VerificationError, match=cause):
+        read_required_epochs(BytesIO(content))

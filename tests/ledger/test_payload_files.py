@@ -8,9 +8,9 @@ from random import Random
 
 import pytest
 
-from tests.support.disks import flip_byte, link_store, move_all_payloads, read_all_files
+from tests.support.disks import flip_byte, move_all_payloads, read_all_files
 from venire.ledger import payload_table, purger
-from venire.ledger.rocks import RocksStore
+from venire.ledger.rocks import RocksStore, link_store
 from venire.ledger.store_errors import CorruptStoreError, IncompletePurgeError
 
 KEY_COUNT = 60

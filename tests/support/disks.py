@@ -1,7 +1,5 @@
 """Damages and inspects the files of running processes."""
 
-import os
-import shutil
 from contextlib import suppress
 
 import psutil
@@ -21,15 +19,6 @@ def read_all_files(directory):
             return b"".join(
                 [path.read_bytes() for path in directory.rglob("*") if not path.is_dir()]
             )
-
-
-def link_store(directory, output_directory):
-    """Copy a closed store. Its table and payload files become hard links."""
-
-    def copy_file(source, destination):
-        (os.link if source.endswith((".sst", ".payloads")) else shutil.copy2)(source, destination)
-
-    shutil.copytree(directory, output_directory, copy_function=copy_file)
 
 
 def read_written_size_bytes():

@@ -2,12 +2,19 @@
 
 import os
 import sys
+from contextlib import ExitStack
+from hashlib import sha256
 from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Final
 
 import click
 
 from venire.cli._options import add_genesis_option
-from venire.cli._types import EXISTING_DIRECTORY
+from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY
+
+# A shorter log takes seconds, so by default it leaves no state behind.
+_MIN_SAVED_ROUND_COUNT: Final = 10_000
 
 
 @click.command()
@@ -20,27 +27,50 @@ from venire.cli._types import EXISTING_DIRECTORY
     default=min(os.cpu_count() or 1, 256),
     help="Processes that verify signatures.",
 )
-def command(log_directory: Path, genesis_path: Path, process_count: int) -> None:
+@click.option(
+    "--state",
+    "state_directory",
+    type=DIRECTORY,
+    help="A directory of your own, from which the next audit of DIR resumes. "
+    "[default: one in ~/.cache/venire/audits]",
+)
+def command(
+    log_directory: Path, genesis_path: Path, process_count: int, state_directory: Path | None
+) -> None:
     """Replay the output directory of `venire export`, without the network.
 
     Checks the header chain, every signature and verdict, roster changes, evictions and the draw
     budget. In an export made with an auditor's key, it also checks that no request has two
-    outcomes. Needs about the log's size in temporary disk space (TMPDIR).
+    outcomes. Its state needs about the log's size on disk, and lets a later or interrupted audit
+    skip the rounds that have passed and are unchanged.
     """
-    from venire.analysis.audit.replay import audit_log
+    from venire.analysis.audit.resumption import audit_export
     from venire.client import public_log
+    from venire.conda import get_cache_directory
     from venire.protocol.limits import SEGMENT_COUNT
     from venire.protocol.policy import decode_genesis
 
     genesis = decode_genesis(genesis_path.read_bytes())
-    with click.progressbar(
-        public_log.iterate_rounds(log_directory),
-        length=public_log.read_manifest(log_directory).round,
-        file=sys.stderr,
-        hidden=not sys.stderr.isatty(),
-    ) as rounds:
-        load_record = public_log.create_epoch_loader(log_directory)
-        report = audit_log(genesis, rounds, load_record, process_count=process_count)
+    round_count = public_log.read_manifest(log_directory).round
+    with ExitStack() as stack:
+        if state_directory is None and round_count < _MIN_SAVED_ROUND_COUNT:
+            state_directory = Path(stack.enter_context(TemporaryDirectory(prefix="venire-audit-")))
+        else:
+            name = sha256(os.fsencode(log_directory.resolve())).hexdigest()[:16]
+            state_directory = state_directory or get_cache_directory() / "audits" / name
+            click.echo(f"State        {state_directory}")
+        bar = stack.enter_context(
+            click.progressbar(length=round_count, file=sys.stderr, hidden=not sys.stderr.isatty())
+        )
+        report, earlier_round_count = audit_export(
+            log_directory,
+            genesis,
+            state_directory,
+            process_count=process_count,
+            report_round=lambda number: bar.update(number - bar.pos),
+        )
+    if earlier_round_count:
+        click.echo(f"Resumed      after round {earlier_round_count}")
     header, counters = report.last_header, report.counters
     outcomes = (
         f"{counters.certified_count} certified, {counters.refused_count} refused, "

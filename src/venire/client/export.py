@@ -3,21 +3,32 @@
 import asyncio
 import fcntl
 import os
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from contextlib import aclosing, asynccontextmanager, suppress
+from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Any, Final
 
 import msgspec
+from msgspec.structs import replace
 
 from venire.client import public_log
 from venire.client.config import parse_gateway_url, require_private_transport
 from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import GatewayError, UnavailableError
 from venire.client.failover import compute_backoff_s
-from venire.client.public_log import EPOCHS, ROUNDS, LogManifest, PublicLogError, Series
+from venire.client.public_log import (
+    EPOCHS,
+    ROUNDS,
+    LogManifest,
+    PublicLogError,
+    Series,
+    format_page_name,
+)
 from venire.files import create_directory, write_file_atomically
 from venire.protocol.api import LogHead
+from venire.protocol.epochs import list_required_epochs
 from venire.runtime import cancel_tasks, run_together
 
 # Longer than the barrier timeout, after which a gateway reports a possibly stale head.
@@ -25,6 +36,8 @@ _READ_TIMEOUT_S: Final = 8.0
 _DOWNLOADS_PER_GATEWAY: Final = 2
 _ATTEMPTS_PER_GATEWAY: Final = 4
 _LOCK_POLL_INTERVAL_S: Final = 0.1
+# The manifest records the progress after this many pages, so an interruption costs no more.
+_PAGES_PER_MANIFEST: Final = 256
 
 
 async def export_public_log(
@@ -34,12 +47,14 @@ async def export_public_log(
     include_rounds: bool = True,
     ca_path: Path | None = None,
     auditor_key: str | None = None,
+    required_epochs: Mapping[int, bytes] | None = None,
 ) -> LogManifest:
     """Export from one gateway, or from several in parallel. Check `is_current` of the result.
 
     Verifying replies needs only the epoch records; an audit also needs the rounds. With
     `auditor_key`, the rounds include the request keys, so the export is confidential. Exports into
-    one directory wait for each other.
+    one directory wait for each other. With the result of `read_required_epochs`, only the records
+    of those epochs are added, and the manifest's `round` and `epoch` do not advance.
     """
     urls = list(map(parse_gateway_url, [urls] if isinstance(urls, str) else urls))
     if auditor_key:
@@ -47,7 +62,9 @@ async def export_public_log(
             require_private_transport(url)
     create_directory(output_directory, mode=0o700 if auditor_key else 0o777)
     async with _lock_directory(output_directory):
-        return await _update_export(urls, output_directory, include_rounds, ca_path, auditor_key)
+        return await _update_export(
+            urls, output_directory, include_rounds, ca_path, auditor_key, required_epochs
+        )
 
 
 @asynccontextmanager
@@ -71,6 +88,7 @@ async def _update_export(
     include_rounds: bool,
     ca_path: Path | None,
     auditor_key: str | None,
+    required_epochs: Mapping[int, bytes] | None,
 ) -> LogManifest:
     # An auditor's export must stay private in a directory that already existed too.
     mode = 0o600 if auditor_key else 0o644
@@ -113,25 +131,47 @@ async def _update_export(
                 f"{output_directory} holds the log of network {previous.network_id.hex()}, "
                 f"but the gateway serves network {head.network_id.hex()}"
             )
+        export_pages = partial(_export_pages, endpoints, output_directory, file_mode=mode)
+        if required_epochs is not None:
+            await export_pages(EPOCHS, _list_required_pages(required_epochs, head))
+            return previous
+        pages = _iterate_missing_pages(output_directory, EPOCHS, head.epoch, previous.epoch)
+        manifest = replace(previous, is_current=False)
+        while chunk := list(islice(pages, _PAGES_PER_MANIFEST)):
+            await export_pages(EPOCHS, chunk)
+            manifest = write_manifest(replace(manifest, epoch=max(manifest.epoch, chunk[-1][-1])))
         last_round = head.round if include_rounds else 0
-        await _export_series(endpoints, output_directory, EPOCHS, head.epoch, previous.epoch, mode)
-        await _export_series(
-            endpoints,
-            output_directory,
-            ROUNDS,
-            last_round,
-            previous.round,
-            mode,
-            is_unredacted=bool(auditor_key),
-        )
-    return write_manifest(
-        msgspec.structs.replace(
-            previous,
-            round=max(previous.round, last_round),
-            epoch=max(previous.epoch, head.epoch),
-            is_current=head.is_current,
-        )
-    )
+        pages = _iterate_missing_pages(output_directory, ROUNDS, last_round, previous.round)
+        while chunk := list(islice(pages, _PAGES_PER_MANIFEST)):
+            await export_pages(ROUNDS, chunk, is_unredacted=bool(auditor_key))
+            manifest = write_manifest(replace(manifest, round=max(manifest.round, chunk[-1][-1])))
+    return write_manifest(replace(manifest, is_current=head.is_current))
+
+
+def _list_required_pages(required_epochs: Mapping[int, bytes], head: LogHead) -> list[range]:
+    pages = {}
+    for epoch, network_id in sorted(required_epochs.items()):
+        if network_id != head.network_id:
+            raise PublicLogError(
+                f"an answer is from network {network_id.hex()}, "
+                f"but the gateway serves network {head.network_id.hex()}"
+            )
+        if epoch > head.epoch:
+            raise PublicLogError(f"an answer needs {epoch=}, but the log ends at {head.epoch}")
+        numbers = list_required_epochs(epoch)
+        pages[numbers.start] = numbers
+    return list(pages.values())
+
+
+def _iterate_missing_pages(
+    output_directory: Path, series: Series[Any], last_number: int, last_exported_number: int
+) -> Iterator[range]:
+    names = set()
+    with suppress(FileNotFoundError):
+        names = {entry.name for entry in os.scandir(output_directory / series.name)}
+    for numbers in series.iterate_pages(last_number):
+        if numbers[-1] > last_exported_number or format_page_name(numbers.start) not in names:
+            yield numbers
 
 
 async def _fetch_head(endpoints: list[Endpoint]) -> LogHead:
@@ -155,23 +195,20 @@ async def _fetch_head(endpoints: list[Endpoint]) -> LogHead:
     return max(stale_heads, key=lambda head: head.round)
 
 
-async def _export_series(
+async def _export_pages(
     endpoints: list[Endpoint],
     output_directory: Path,
     series: Series[Any],
-    last_number: int,
-    last_exported_number: int,
-    file_mode: int,
+    pages: Iterable[range],
     *,
+    file_mode: int,
     is_unredacted: bool = False,
 ) -> None:
-    pages = series.iterate_pages(last_number)
+    remaining_pages = iter(pages)
 
     async def export_pages(endpoint_index: int) -> None:
-        for numbers in pages:
+        for numbers in remaining_pages:
             path = series.get_page_path(output_directory, numbers.start)
-            if numbers[-1] <= last_exported_number and path.exists():
-                continue
             lines = _read_valid_lines(path, series, numbers.start)
             failure_count = 0
             while len(lines) < len(numbers):

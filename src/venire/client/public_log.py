@@ -35,11 +35,15 @@ class LogManifest(Record, frozen=True, kw_only=True, omit_defaults=True):
     version: Literal[1]
     network_id: Hash
     round: Uint  # 0 if no round has been exported.
-    epoch: Uint
+    epoch: Uint  # `venire export --for` adds records beyond it.
     # Whether the export covered every reply that any gateway had given when it started.
     is_current: bool
     # Whether an auditor's key was used.
     has_request_keys: bool = False
+
+
+def format_page_name(page_start: int) -> str:
+    return f"{page_start:012d}.jsonl"
 
 
 @dataclass(frozen=True)
@@ -52,12 +56,14 @@ class Series(Generic[Value]):
     first_number: int
     page_size: int
 
-    def iterate_pages(self, last_number: int) -> Iterator[range]:
-        for start in range(self.first_number, last_number + 1, self.page_size):
+    def iterate_pages(self, last_number: int, *, from_number: int = 0) -> Iterator[range]:
+        """Begin with the page that holds `from_number`."""
+        skipped_count = max(from_number - self.first_number, 0) // self.page_size * self.page_size
+        for start in range(self.first_number + skipped_count, last_number + 1, self.page_size):
             yield range(start, min(start + self.page_size, last_number + 1))
 
     def get_page_path(self, log_directory: Path, page_start: int) -> Path:
-        return log_directory / self.name / f"{page_start:012d}.jsonl"
+        return log_directory / self.name / format_page_name(page_start)
 
     def decode_record(self, line: bytes, number: int, source: object) -> Value:
         """Decode the record that must have `number`. `source` names its origin in errors."""
@@ -84,15 +90,17 @@ def read_manifest(log_directory: Path) -> LogManifest:
     return _decode_json(path.read_bytes(), LogManifest, path)
 
 
-def iterate_rounds(log_directory: Path) -> Iterator[PublicRound]:
-    """Yield every round from 1 to the manifest's, without verifying signatures or hashes."""
-    for numbers in ROUNDS.iterate_pages(read_manifest(log_directory).round):
+def iterate_rounds(log_directory: Path, *, first_round: int = 1) -> Iterator[PublicRound]:
+    """Yield every round through the manifest's, without verifying signatures or hashes."""
+    last_round = read_manifest(log_directory).round
+    for numbers in ROUNDS.iterate_pages(last_round, from_number=first_round):
         path = ROUNDS.get_page_path(log_directory, numbers.start)
         lines = read_page(path)
         if len(lines) < len(numbers):
             raise PublicLogError(f"{path} is truncated; delete it and export the log again")
         for number, line in zip(numbers, lines, strict=False):
-            yield ROUNDS.decode_record(line, number, path)
+            if number >= first_round:
+                yield ROUNDS.decode_record(line, number, path)
 
 
 def create_epoch_loader(log_directory: Path) -> Callable[[int], EpochRecord | None]:

@@ -7,7 +7,7 @@ import random
 import re
 import shutil
 import tempfile
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
@@ -33,7 +33,7 @@ from rocksdict import (
     WriteBatch,
 )
 
-from venire.files import create_directory, sync_directory
+from venire.files import create_directory, sync_directory, write_file_atomically
 from venire.ledger import continuity, payload_table
 from venire.ledger.payload_table import KeyRange, PayloadTable
 from venire.ledger.purger import Purger, RowOperations
@@ -75,7 +75,7 @@ _FAMILY_BOUNDS: Final = (
     *(bytes([prefix[0] + offset]) for prefix in sorted(_FAMILY_NAMES) for offset in (0, 1)),
     b"\xff",
 )
-_TABLES_PER_REPAIR: Final = 256
+_FILES_PER_VERIFICATION: Final = 16
 
 
 @contextmanager
@@ -101,6 +101,19 @@ def delete_store_files(directory: Path) -> None:
     (directory / CORRUPTION_MARKER_NAME).unlink(missing_ok=True)
     with ErrorTranslator(directory, is_read_only=True):
         Rdict.destroy(str(directory))
+
+
+def link_store(directory: Path, output_directory: Path) -> None:
+    """Durably copy a closed store. Its table and payload files become hard links."""
+    create_directory(output_directory, mode=0o700)
+    for path in directory.iterdir():
+        if path.is_dir():
+            link_store(path, output_directory / path.name)
+        elif path.suffix == ".sst" or directory.name == payload_table.DIRECTORY_NAME:
+            (output_directory / path.name).hardlink_to(path)
+        else:
+            write_file_atomically(output_directory / path.name, path.read_bytes())
+    sync_directory(output_directory)
 
 
 def list_store_files(directory: Path) -> list[Path]:
@@ -201,20 +214,19 @@ def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | Non
     return directory
 
 
-def _find_unverified_tables(paths: list[Path]) -> set[str]:
+def _find_unverified_tables(paths: list[Path]) -> list[str]:
     """Read every block of the table files, and return the names of those that need another check.
 
     rocksdict cannot read a single file. But a repair reads each, and sets aside the damaged ones
     and the ingested ones, which name no family. Both can be read by their range of keys.
     """
-    names: set[str] = set()
-    for chunk in split_chunks(paths, _TABLES_PER_REPAIR):
-        with tempfile.TemporaryDirectory() as directory:
-            for path in chunk:
-                Path(directory, path.name).symlink_to(path.absolute())
-            Rdict.repair(directory, Options(raw_mode=True))
-            names.update(path.name for path in chunk if not Path(directory, path.name).exists())
-    return names
+    if not paths:
+        return []
+    with tempfile.TemporaryDirectory() as directory:
+        for path in paths:
+            Path(directory, path.name).symlink_to(path.absolute())
+        Rdict.repair(directory, Options(raw_mode=True))
+        return [path.name for path in paths if not Path(directory, path.name).exists()]
 
 
 class RocksStore:
@@ -497,20 +509,21 @@ class RocksStore:
             for name, size_bytes in self._payloads.list_file_sizes().items()
         }
 
-    def verify_files(self, relative_paths: Collection[str]) -> None:
-        """Read every block of these files of `list_file_sizes`, and little else."""
-        paths = [self._directory / path for path in relative_paths]
+    def verify_files(self, relative_paths: Sequence[str]) -> Iterator[str]:
+        """Yield each of these files of `list_file_sizes` once all its blocks have been read."""
         with self._errors:
-            for path in paths:
-                if path.parent != self._directory:
-                    self._payloads.verify_file(path.name)
-            names = _find_unverified_tables([path for path in paths if path.suffix == ".sst"])
-            for file in self._database.live_files():
-                if Path(file["name"]).name in names:
-                    start, stop = file["start_key"], file["end_key"] + b"\x00"
+            tables = {Path(file["name"]).name: file for file in self._database.live_files()}
+            for chunk in split_chunks(relative_paths, _FILES_PER_VERIFICATION):
+                paths = [self._directory / name for name in chunk if name in tables]
+                for name in _find_unverified_tables(paths):
+                    start, stop = tables[name]["start_key"], tables[name]["end_key"] + b"\x00"
                     for family in self._families.values():
                         for _ in self._scan_family(family, start, stop):
                             pass
+                for name in chunk:
+                    if name not in tables:
+                        self._payloads.verify_file(Path(name).name)
+                    yield name
 
     def close(self) -> None:
         self._resources.close()

@@ -70,6 +70,9 @@ class DeferredStore:
         self._buffer.flush()
         return self._store.scan(start, stop)
 
+    def flush(self) -> None:
+        self._buffer.flush()
+
     def write(self, changes: Mapping[bytes, bytes | None]) -> None:
         self._changes.update(changes)
         if len(self._changes) >= _MAX_DEFERRED_ROW_COUNT:

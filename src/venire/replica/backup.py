@@ -136,7 +136,7 @@ def copy_verified_store(backup_directory: Path, output_directory: Path) -> None:
     else:
         # A version 1 backup has only RocksDB's own checksums, and its MANIFEST may be truncated.
         with _open_copy(output_directory, origin=f"the backup {backup_directory}") as store:
-            store.verify_files(listed_names := store.list_file_sizes().keys())
+            listed_names = set(store.verify_files(list(store.list_file_sizes())))
         names = listed_names ^ backup_files.list_data_files(output_directory).keys()
     if names:
         raise CorruptCopyError(

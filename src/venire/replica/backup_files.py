@@ -26,7 +26,6 @@ from venire.ledger import payload_table
 from venire.ledger.rocks import RocksStore, lock_directory
 from venire.ledger.store_errors import CorruptStoreError, StoreError
 from venire.replica.config import STORE_DIRECTORY_NAME
-from venire.runtime import split_chunks
 
 # A file's size, and its modification time in nanoseconds.
 FileVersion: TypeAlias = tuple[int, int]
@@ -37,7 +36,6 @@ _INCOMPLETE_SUFFIX: Final = ".incomplete-backup"
 _SOURCE_NAME: Final = "source"
 _CURRENT_NAME: Final = "CURRENT"
 _MIN_CHECKED_SIZE_BYTES: Final = 64 * 1024 * 1024
-_FILES_PER_VERIFICATION: Final = 64
 
 
 class Manifest(Struct, frozen=True, forbid_unknown_fields=True):
@@ -221,12 +219,9 @@ class StoreCopy:
         for name, size_bytes in sizes_bytes.items():
             if name not in self._versions or self._versions[name][0] < size_bytes:
                 raise CorruptStoreError(f"{name} is missing or shorter than {size_bytes=}")
-        new_names = sorted(sizes_bytes.keys() - self._checksums.keys())
-        for names in split_chunks(new_names, _FILES_PER_VERIFICATION):
-            store.verify_files(names)
-            for name in names:
-                self._checksums[name] = _compute_checksum(self.directory / name)
-                await asyncio.sleep(0)
+        for name in store.verify_files(sorted(sizes_bytes.keys() - self._checksums.keys())):
+            self._checksums[name] = _compute_checksum(self.directory / name)
+            await asyncio.sleep(0)
         for directory in (self.directory / payload_table.DIRECTORY_NAME, self.directory):
             sync_directory(directory)
         # Those include the settings that rocksdict writes even into a read-only database.

@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 import msgspec
 
 from venire.analysis.audit.chain import check_hashes
+from venire.analysis.audit.checker_state import load_attributes, save_attributes
 from venire.analysis.audit.errors import AuditError
 from venire.analysis.audit.outcomes import OutcomeChecker
 from venire.ledger.rocks import RocksStore
@@ -24,6 +25,7 @@ from venire.protocol.header import Header, SignedHeader
 
 # Beacon signatures share two pairings per job, and a job takes a few tenths of a second at most.
 _CHECKS_PER_JOB: Final = 128
+_OUTCOME_STATE_NAME: Final = "outcomes.pickle"
 _SETTLEMENT_DECODER: Final = msgspec.msgpack.Decoder(
     tuple[Settle | Certify | RedactedSettle, Header]
 )
@@ -95,13 +97,21 @@ def _check_rounds(
 
 
 @cache
-def _open_outcome_checker(directory: str) -> tuple[OutcomeChecker, WriteBuffer]:
-    buffer = WriteBuffer(RocksStore(Path(directory, "outcomes")))
-    return OutcomeChecker(buffer), buffer
+def _open_outcome_checker(directory: Path) -> tuple[OutcomeChecker, WriteBuffer, RocksStore]:
+    buffer = WriteBuffer(store := RocksStore(directory / "outcomes"))
+    load_attributes(checker := OutcomeChecker(buffer), directory / _OUTCOME_STATE_NAME)
+    return checker, buffer, store
 
 
-def _check_outcomes(directory: str, openings: list[_Opening]) -> _Failure | None:
-    checker, buffer = _open_outcome_checker(directory)
+def _close_outcome_checker(directory: Path) -> None:
+    checker, _, store = _open_outcome_checker(directory)
+    _open_outcome_checker.cache_clear()
+    store.close()
+    save_attributes(checker, directory / _OUTCOME_STATE_NAME)
+
+
+def _check_outcomes(directory: Path, openings: list[_Opening]) -> _Failure | None:
+    checker, buffer, _ = _open_outcome_checker(directory)
     for encoded_round, request_keys, leaves in openings:
         public_round = _ROUND_DECODER.decode(encoded_round)
         entries = [logged.entry for logged in public_round.entries if logged.is_valid]
@@ -123,13 +133,14 @@ class JobQueue:
         parallel_executor: Executor,
         outcome_executor: Executor,
         directory: str,
+        state_directory: Path,
         max_job_count: int,
     ) -> None:
         """`outcome_executor` has one process, which keeps state between its jobs."""
         self._beacon_key = beacon_key
         self._parallel_executor = parallel_executor
         self._outcome_executor = outcome_executor
-        self._directory = directory
+        self._directory, self._state_directory = directory, state_directory
         self._max_job_count = max_job_count
         self._jobs: deque[Future[_Failure | None]] = deque()
         self._previous: Header | None = None
@@ -168,9 +179,16 @@ class JobQueue:
                 self._parallel_executor.submit(
                     _check_rounds, self._beacon_key, self._previous, self._rounds, self._verdicts
                 ),
-                self._outcome_executor.submit(_check_outcomes, self._directory, self._openings),
+                self._outcome_executor.submit(
+                    _check_outcomes, self._state_directory, self._openings
+                ),
             )
             self._previous, self._rounds, self._verdicts, self._openings = None, [], [], []
         while len(self._jobs) > remaining_job_count:
             if failure := self._jobs.popleft().result():
                 raise AuditError(*failure)
+
+    def finish_jobs(self) -> None:
+        """Wait for every job, and save the state of the outcomes' checker."""
+        self.flush_jobs()
+        self._outcome_executor.submit(_close_outcome_checker, self._state_directory).result()

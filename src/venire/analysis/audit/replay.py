@@ -7,14 +7,16 @@ the ledger itself, which a replay would only reproduce.
 import multiprocessing
 from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from types import SimpleNamespace
 from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
 from venire.analysis.audit.chain import can_authenticate, check_order, is_redacted
+from venire.analysis.audit.checker_state import load_attributes, save_attributes
 from venire.analysis.audit.draws import DrawChecker
 from venire.analysis.audit.errors import AuditError
 from venire.analysis.audit.jobs import JobQueue, Verdict
@@ -32,7 +34,7 @@ from venire.ledger.validation import (
 )
 from venire.protocol import entries
 from venire.protocol.entries import LoggedEntry, PublicEntry, PublicRound
-from venire.protocol.epochs import EpochHistory, EpochRecord
+from venire.protocol.epochs import EpochHistory, EpochRecord, list_required_epochs
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 from venire.protocol.policy import Genesis
@@ -55,29 +57,34 @@ def audit_log(
     load_epoch_record: Callable[[int], EpochRecord | None],
     *,
     process_count: int,
+    state_directory: Path | None = None,
 ) -> AuditReport:
     """Raise AuditError unless `rounds` is a valid history from round 1.
 
-    State that grows with the history is kept in a temporary directory.
+    State that grows with the history is kept in `state_directory`, or else in a temporary one.
+    If a call has returned, another can continue from that state with the next round.
     """
     # RocksDB starts threads, so this process cannot fork safely.
     context = multiprocessing.get_context("spawn")
     with (
         TemporaryDirectory(prefix="venire-audit-") as directory,
-        closing(RocksStore(Path(directory, "ledger"))) as ledger_store,
-        closing(RocksStore(Path(directory, "checkers"))) as checker_store,
+        nullcontext(state_directory or Path(directory)) as state_directory,
+        closing(RocksStore(state_directory / "ledger")) as ledger_store,
+        closing(RocksStore(state_directory / "checkers")) as checker_store,
         ProcessPoolExecutor(process_count, context) as parallel_executor,
         ProcessPoolExecutor(1, context) as outcome_executor,
     ):
-        ledger = PublicLedger(genesis, DeferredStore(ledger_store))
+        ledger = PublicLedger(genesis, deferred_store := DeferredStore(ledger_store))
         jobs = JobQueue(
             genesis.beacon_key,
             parallel_executor=parallel_executor,
             outcome_executor=outcome_executor,
             directory=directory,
+            state_directory=state_directory,
             max_job_count=4 * process_count,
         )
         auditor = _Auditor(ledger, jobs, WriteBuffer(checker_store), load_epoch_record)
+        auditor.load_state(state_directory)
         for public_round in rounds:
             try:
                 auditor.check_round(public_round)
@@ -87,15 +94,17 @@ def audit_log(
                 # A wrong signature or hash here or earlier is the cause, and means an altered file.
                 jobs.flush_jobs()
                 raise AuditError(public_round.header.round, str(error)) from error
-        jobs.flush_jobs()
+        jobs.finish_jobs()
         if ledger.header.round == 0:
             raise AuditError(1, "the public log has no rounds")
+        auditor.save_state(state_directory)
+        deferred_store.flush()
         return AuditReport(
             ledger.header,
             ledger.counters,
             len(ledger.requests.pending),
-            auditor.last_complete_round,
-            auditor.unauthenticated_round_count,
+            auditor.coverage.last_complete_round,
+            auditor.coverage.unauthenticated_round_count,
         )
 
 
@@ -113,25 +122,45 @@ class _Auditor:
         self._published_epochs = EpochHistory(load_epoch_record)
         self._roster = RosterChecker(ledger.genesis.policy, checker_buffer)
         self._draws = DrawChecker(ledger.header, ledger.genesis.policy)
-        self.last_complete_round = self.unauthenticated_round_count = 0
-        jobs.add_epoch(ledger.tables.epochs[0])
+        self.coverage = SimpleNamespace(last_complete_round=0, unauthenticated_round_count=0)
+        self._saved_objects = {
+            "roster.pickle": self._roster,
+            "draws.pickle": self._draws,
+            "coverage.pickle": self.coverage,
+        }
+        # A settlement needs the epoch of its draw.
+        draw_rounds = [location.round for location in ledger.tables.open_commits.rows.values()]
+        first_epoch = ledger.get_header(min(draw_rounds, default=ledger.header.round)).epoch
+        for number in range(list_required_epochs(first_epoch).start, ledger.header.epoch + 1):
+            jobs.add_epoch(ledger.tables.epochs[number])
+
+    def load_state(self, directory: Path) -> None:
+        for name, item in self._saved_objects.items():
+            load_attributes(item, directory / name)
+
+    def save_state(self, directory: Path) -> None:
+        for name, item in self._saved_objects.items():
+            save_attributes(item, directory / name)
+        # A redacted round does not write them.
+        self._ledger.tables.counters[0] = self._ledger.counters
+        self._ledger.tables.buffer.flush()
 
     def check_round(self, public_round: PublicRound) -> None:
         header, previous, tables = public_round.header, self._ledger.header, self._ledger.tables
         check_order(previous, public_round)
         self._jobs.add_round(previous, public_round)
-        self.unauthenticated_round_count += not can_authenticate(previous, public_round)
+        self.coverage.unauthenticated_round_count += not can_authenticate(previous, public_round)
         epoch = self._published_epochs.get_pinned_epoch(header)
         valid_entries = [logged.entry for logged in public_round.entries if logged.is_valid]
         self._roster.check_round(header, valid_entries, epoch)
         self._draws.check_round(header, valid_entries, epoch.policy)
-        if self.last_complete_round < previous.round or is_redacted(public_round):
+        if self.coverage.last_complete_round < previous.round or is_redacted(public_round):
             self._replay_public_round(public_round)
         else:
             completed = self._replay_complete_round(public_round)
             leaves = completed.finished_keys and self._ledger.get_outcome_tree(header.round).leaves
             self._jobs.add_outcomes(completed.finished_keys, leaves)
-            self.last_complete_round = header.round
+            self.coverage.last_complete_round = header.round
         for number in range(previous.epoch + 1, header.epoch + 1):
             self._jobs.add_epoch(tables.epochs[number])
         tables.write_signature(header.round, public_round.signature, with_round=True)
