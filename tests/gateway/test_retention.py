@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from tests.simulation.storage import LOG_NAME
+from venire.archive.erasure import tenant_index, tenant_sweep
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import Accept, encode_record, hash_payload
 from venire.protocol.payloads import hash_items
@@ -19,13 +20,14 @@ def create_tenants(retentions_ms):
     ]
 
 
-def store_tenants(cluster, tenants):
+def store_tenants(cluster, tenants, previous=None):
     keys = cluster.keys
     value = encrypt_tenants(tenants, Keyring(keys.gateway_secret, bytes))
     entry = sign_tenants(
-        value, None, network_id=keys.network_id, operator_secret=keys.operator_secret
+        value, previous, network_id=keys.network_id, operator_secret=keys.operator_secret
     )
     cluster.log.append_record(encode_record(entry))
+    return entry
 
 
 def bind_requests(cluster, tenants):
@@ -96,3 +98,79 @@ def test_last_request_before_an_outage_is_erased_once_it_ends(cluster):
     for machine in signers:
         cluster.start_machine(machine)
     assert cluster.loop.run_until(lambda: read_erased_mask(cluster, position), timeout_s=15)
+
+
+def erase_tenant(cluster, tenants, index, previous=None):
+    """Return a function that tells whether gateway-1 reports the erasure as complete."""
+    archive = cluster.archives[cluster.machines["gateway-1"].process]
+    ledger = archive.follower.ledger
+    tenants[index].erased_before_ms, round_number = ledger.time_ms + 1, ledger.header.round
+    store_tenants(cluster, tenants, previous)
+    return lambda: archive._eraser.erased_round > round_number
+
+
+@pytest.fixture
+def use_small_chunks(monkeypatch):
+    monkeypatch.setattr(tenant_index, "_PAYLOADS_PER_CHUNK", 8)
+    monkeypatch.setattr(tenant_index, "_ITEMS_PER_STEP", 1)
+    monkeypatch.setattr(tenant_index, "_BUILD_INTERVAL_S", 1.0)
+    monkeypatch.setattr(tenant_sweep, "_MAX_SHARED_RANGE_MS", 3_000)
+
+
+def bind_history(cluster, tenants, *, payload_count):
+    """Return the positions. Every tenth `Accept` also has a request of the last tenant."""
+    positions = []
+    for index in range(payload_count):
+        positions.append(bind_requests(cluster, tenants[: 1 if index % 10 else 2]))
+        cluster.loop.run_for(0.05)
+    return positions
+
+
+def test_erasure_of_one_tenant_opens_only_the_unindexed_payloads(use_small_chunks, cluster):
+    tenants = create_tenants([None, None])
+    positions = bind_history(cluster, tenants, payload_count=61)
+    cluster.loop.run_for(2)
+    ledgers = [archive.follower.ledger for archive in cluster.archives.values()]
+    row_counts = [len(list(ledger.tables.tenant_masks.scan())) for ledger in ledgers]
+    with patch.object(
+        Keyring, "open_inputs", autospec=True, side_effect=Keyring.open_inputs
+    ) as open_inputs:
+        assert cluster.loop.run_until(erase_tenant(cluster, tenants, 1), timeout_s=10)
+    masks = [read_erased_mask(cluster, position) for position in positions]
+    assert masks == [0 if index % 10 else 0b10 for index in range(61)]
+    assert open_inputs.call_count <= 16 * len(ledgers)
+    cluster.loop.run_for(8)
+    # Seven chunks are complete, and six of them held the erased tenant.
+    assert set(row_counts) == {13}
+    assert {len(list(ledger.tables.tenant_masks.scan())) for ledger in ledgers} == {7}
+
+
+def test_index_is_at_no_signer_and_names_no_tenant(use_small_chunks, cluster):
+    tenants = [Tenant("tenant", tenant_id := bytes(range(100, 116)), [])]
+    bind_history(cluster, tenants, payload_count=16)
+    cluster.loop.run_for(2)
+    for name, expected_count in (("gateway-0", 2), ("signer-0", 0)):
+        rows = list(cluster.machines[name].store.scan(b"T", b"U"))
+        assert len({key[9:] for key, _ in rows}) == expected_count
+        assert not any(tenant_id in key + value for key, value in rows)
+
+
+@pytest.mark.parametrize("build_interval_s", [1.0, 1000.0], ids=["indexed", "unindexed"])
+def test_long_erasure_delays_no_retention(use_small_chunks, monkeypatch, request, build_interval_s):
+    """Each step of the backlog takes half a second, so all of them take over 15 s."""
+    monkeypatch.setattr(tenant_index, "_BUILD_INTERVAL_S", build_interval_s)
+    monkeypatch.setattr(tenant_index, "_PAYLOADS_PER_CHUNK", 4)
+    monkeypatch.setattr(tenant_sweep, "PAYLOADS_PER_STEP", 4)
+    monkeypatch.setattr(tenant_sweep, "_MAX_SHARED_RANGE_MS", 6_000)
+    cluster, tenants = request.getfixturevalue("cluster"), create_tenants([None, None, 1_000])
+    entry = store_tenants(cluster, tenants)
+    positions = bind_history(cluster, tenants, payload_count=124)
+    cluster.loop.run_for(4)
+    monkeypatch.setattr(tenant_sweep, "_STEP_INTERVAL_S", 0.5)
+    is_erased = erase_tenant(cluster, tenants, 0, entry)
+    assert cluster.loop.run_until(lambda: read_erased_mask(cluster, positions[0]), timeout_s=10)
+    position = bind_requests(cluster, tenants[2:])
+    assert cluster.loop.run_until(lambda: read_erased_mask(cluster, position), timeout_s=7)
+    assert not is_erased() and not read_erased_mask(cluster, positions[-1])
+    assert cluster.loop.run_until(is_erased, timeout_s=60)
+    assert {read_erased_mask(cluster, position) for position in positions} == {0b01}

@@ -10,7 +10,7 @@ from venire.archive.erasure.eraser import Eraser
 from venire.archive.erasure.tombstones import is_tombstone
 from venire.archive.follower import Follower
 from venire.archive.operator_entries import apply_operator_entry, check_operator_signature
-from venire.archive.reads.public_log import PublicLog
+from venire.archive.reads.public_log import PublicLog, find_round
 from venire.archive.usage import UsageMeter
 from venire.cpu_budget import CpuBudget
 from venire.feed import calls as messages
@@ -161,7 +161,7 @@ class LedgerOperations:
         pending_position = ledger.requests.get_oldest_pending_position()
         if pending_position is None:
             return header.round
-        return self._public_log.find_round(pending_position) - 1
+        return find_round(self._follower.ledger, pending_position) - 1
 
     def _merge_revocations(self, pem: str) -> StoredRevocations:
         revocations = self._follower.peers.revocations

@@ -176,6 +176,9 @@ class Tables:
         self.cursors = Table(buffer, b"X", int)
         # By log position, at gateways only, and encrypted. See `venire.archive.usage_counter`.
         self.unpublished_usage = Table(buffer, b"B", bytes)
+        # By a chunk's last log position, at gateways only. See `erasure.tenant_index`.
+        self.tenant_chunks = Table(buffer, b"H", bool)
+        self.tenant_masks = Table(buffer, b"T", bytes)
         # By commitment.
         self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))
         # By gateway name: its part of `commits_this_second`.

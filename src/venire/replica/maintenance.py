@@ -77,7 +77,13 @@ class StoreMaintenance:
         if policy.pruned_round > self._pruned_round:
             self._pruned_round = policy.pruned_round
             stop = ledger.get_pruned_position(policy) + 1
-            for table in (tables.payloads, tables.payload_gaps, tables.due_reseals):
+            for table in (
+                tables.payloads,
+                tables.payload_gaps,
+                tables.due_reseals,
+                tables.tenant_chunks,
+                tables.tenant_masks,
+            ):
                 self._store.delete_range(table.encode_key(0), table.encode_key(stop))
             ledger.erasures.needs_purge = True
 

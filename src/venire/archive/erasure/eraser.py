@@ -8,6 +8,7 @@ from contextlib import suppress
 from itertools import filterfalse, islice
 from typing import Final
 
+from venire.archive.erasure.tenant_index import TenantIndex
 from venire.archive.erasure.tenant_sweep import PAYLOADS_PER_STEP, TenantSweep
 from venire.archive.erasure.tombstones import build_tombstones
 from venire.archive.follower import Follower
@@ -28,14 +29,14 @@ from venire.protocol.entries import (
 )
 from venire.protocol.limits import MAX_BATCH_SIZE
 from venire.protocol.payloads import encode_mask, hash_items
-from venire.runtime import split_chunks
+from venire.runtime import run_together, split_chunks
 from venire.tenancy.keyring import Keyring, UnreadablePayloadError
 
 logger = logging.getLogger(__name__)
 
 _SWEEP_INTERVAL_S: Final = 2.0
 # Every gateway sweeps. Each waits this long per live gateway before it, and appends what is left.
-# Once something was left, it leads, and waits no more in that sweep.
+# Once something was left, it leads, and waits no more until every backlog is erased.
 _DELAY_PER_GATEWAY_S: Final = 3.0
 _RESEALS_PER_STEP: Final = 16
 # How long the erasure of one request lets others join its group.
@@ -76,6 +77,7 @@ class Eraser:
         self._follower = follower
         self._ledger = follower.ledger
         self._keyring = keyring
+        self._tenant_index = TenantIndex(follower.ledger, keyring)
         # The round of the latest `ChangeTenants` whose every `erased_before_ms` has been swept.
         self.erased_round = 0
         # A hostile gateway can append any number, so each is tried only once.
@@ -137,17 +139,27 @@ class Eraser:
 
     async def erase_expired_requests(self, directory: TenantDirectory) -> None:
         """Erase what is older than each tenant's `retention_ms` or `erased_before_ms`."""
+        await run_together(self._tenant_index.run(self._follower), self._run_sweeps(directory))
+
+    async def _run_sweeps(self, directory: TenantDirectory) -> None:
         while True:
             await self._wait_for_sweep()
-            round_number = directory.round
-            sweep = TenantSweep(self._ledger, directory.tenants, self._follower.round_ages)
+            is_leading, has_remainder = False, True
             with suppress(UnavailableError):
-                await self._run_sweep(sweep, directory)
-                if sweep.covers_all_cutoffs:
-                    self.erased_round = round_number
+                while has_remainder and self._follower.can_write():
+                    round_number, round_ages = directory.round, self._follower.round_ages
+                    sweep = TenantSweep(
+                        self._ledger, directory.tenants, round_ages, self._tenant_index
+                    )
+                    is_leading = await self._run_sweep(sweep, directory, is_leading=is_leading)
+                    if sweep.covers_all_cutoffs():
+                        self.erased_round = round_number
+                    has_remainder = sweep.has_remainder
 
-    async def _run_sweep(self, sweep: TenantSweep, directory: TenantDirectory) -> None:
-        is_leading = False
+    async def _run_sweep(
+        self, sweep: TenantSweep, directory: TenantDirectory, *, is_leading: bool
+    ) -> bool:
+        """Return whether this gateway leads."""
         async for masks in sweep.scan_masks(self._keyring):
             if not is_leading and self._select_targets(masks):
                 await self._wait_for_preceding_gateways()
@@ -158,7 +170,8 @@ class Eraser:
                 if not directory.update() or not sweep.has_same_settings(directory.tenants):
                     raise UnavailableError("a tenant's settings changed during a sweep")
                 await self._erase_targets(targets)
-        sweep.store_cursors()
+        await sweep.store_cursors()
+        return is_leading
 
     def _select_targets(self, masks: Iterable[tuple[int, int]]) -> tuple[ErasureTarget, ...]:
         return tuple(

@@ -10,11 +10,21 @@ import msgspec
 from venire.archive.follower import Follower
 from venire.feed.calls import LogKind, ReadLog
 from venire.feed.errors import UnavailableError
+from venire.ledger.ledger import Ledger
 from venire.protocol.api import EvictionProof, LogHead, Policies
 from venire.protocol.entries import Evict, EvictProven, redact_entry, redact_round
 
 # A barrier costs the network a round, so anonymous callers share a few per second.
 _BARRIER_INTERVAL_S: Final = 0.2
+
+
+def find_round(ledger: Ledger, position: int) -> int:
+    """Return the number of the round that holds the entry at `position`."""
+    return 1 + bisect_left(
+        range(1, ledger.header.round + 1),
+        position,
+        key=lambda number: ledger.tables.rounds[number].header.log_position,
+    )
 
 
 class PublicLog:
@@ -75,21 +85,13 @@ class PublicLog:
         settlement = None
         if not isinstance(eviction.entry, EvictProven):
             settlement = redact_entry(tables.entries[eviction.entry.settle_position])
-        round_number = self.find_round(eviction.position)
+        round_number = find_round(self._ledger, eviction.position)
         return EvictionProof(
             index=number,
             eviction=eviction,
             settlement=settlement,
             time_ms=tables.rounds[round_number].header.time_ms,
             invite_key=self._find_invite_key(eviction.entry.public_key, eviction.position),
-        )
-
-    def find_round(self, position: int) -> int:
-        """Return the number of the signed round that holds the entry at `position`."""
-        return 1 + bisect_left(
-            range(1, self._follower.signed_header.round + 1),
-            position,
-            key=lambda number: self._ledger.tables.rounds[number].header.log_position,
         )
 
     def _find_invite_key(self, public_key: bytes, position: int) -> bytes | None:
