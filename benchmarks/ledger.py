@@ -1,14 +1,17 @@
 """Times the work of a replica's event loop in the ledger and its store.
 
 python -m benchmarks.ledger DIR [--batches 5000] [--batch-size 100] [--stored 20000000]
+    [--rules-version 4] [--role signer]
 
-Each batch is an `Accept`, a `Commit` and a `Settle` in two rounds, decoded and applied as at a
-gateway. Signatures are placeholders, because the ledger verifies none. With `--stored`, a store is
+Each batch is an `Accept`, a `Commit` and a `Settle` in two rounds, decoded and applied as at an
+archive or a signer. Signatures are placeholders, because the ledger verifies none, and from version
+4 the key set's result is an input. With `--stored`, a store is
 first filled with that many answers, 550 bytes each, and then timed alternately with empty ones.
 """
 
 import time
 from contextlib import closing, contextmanager
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -16,6 +19,7 @@ import click
 import psutil
 
 from tests.support.signed_log import create_log
+from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.protocol import entries
 from venire.protocol.evidence import Evidence
@@ -45,41 +49,57 @@ def generate_batch(log, batch_size):
         hashes = {"payload_hash": entries.hash_payload(payload), "items_hash": hash_items(payload)}
         return entries.encode_record(entry_type(**leaves, **hashes, **fields), payload)
 
+    is_version_4 = log.ledger.header.rules_version >= 4
     evidence = Evidence(
         nonce=bytes(32),
         model_id=model_id,
         roots=generate_values(7),
         workers=tuple(range(6)),
-        worker_signatures=generate_values(6, 48),
+        worker_signatures=generate_values(1 if is_version_4 else 6, 48),
         bitmaps=generate_values(6, 8),
-        aggregates=generate_values(6, 48),
+        aggregates=generate_values(1 if is_version_4 else 6, 48),
     )
     deadlines_ms = (time_ms + 10_000,) * batch_size
     fields = {"gateway": "gateway-0", "model_id": model_id, "deadlines_ms": deadlines_ms}
-    yield build_record(entries.Accept, TEXT_SIZE_BYTES, **fields)
+    accept_type, settle_type = entries.Accept, entries.Settle
+    if is_version_4:
+        accept_type = partial(
+            entries.Bind,
+            admitted_positions=(log.ledger.position,) * batch_size,
+            tenant_tags=bytes(8 * batch_size),
+            billing=bytes(80 + 3 * batch_size),
+        )
+        settle_type = partial(entries.Certify, draw_position=log.ledger.position)
+    yield build_record(accept_type, TEXT_SIZE_BYTES, **fields)
     yield entries.encode_record(log.build_commit(evidence.compute_commitment()))
     if batch_index % 2:
         time_ms += 6 * BATCH_INTERVAL_MS
         tick = log.keys.sign_tick(batch_index % 5, round_number=batch_index, time_ms=time_ms)
         yield entries.encode_record(tick)
-    yield build_record(entries.Settle, OUTPUT_SIZE_BYTES, evidence=evidence, randomness=bytes(48))
+    yield build_record(settle_type, OUTPUT_SIZE_BYTES, evidence=evidence, randomness=bytes(48))
 
 
 @contextmanager
-def open_log(directory):
+def open_log(directory, rules_version, role):
     with TemporaryDirectory(dir=directory) as name, closing(RocksStore(Path(name))) as store:
-        yield create_log(store=store, rules_version=RULES_VERSION)
+        log = create_log(store=store, rules_version=rules_version)
+        log.cut_round()
+        log.ledger = Ledger(log.keys.genesis, store, has_outcome_index=role == "archive")
+        yield log
 
 
-def time_batches(label, log, *, batch_count, batch_size):
+def time_batches(label, log, *, batch_count, batch_size, role):
     ledger, loop_cpu_s, slowest_s = log.ledger, 0.0, 0.0
     request_count, first_count = batch_count * batch_size, ledger.counters.certified_count
     start_background_s = time.process_time() - time.thread_time()
     for _ in range(batch_count):
         batch = list(generate_batch(log, batch_size))
         start_s, start_cpu_s = time.monotonic(), time.thread_time()
-        for entry, payload in map(entries.decode_record, batch):
-            if ledger.apply_entry(entries.LoggedEntry(ledger.position + 1, entry, True), payload):
+        for record in batch:
+            entry, payload = entries.decode_record(record, is_known_valid=role == "archive")
+            logged = entries.LoggedEntry(ledger.position + 1, entry, True)
+            bound_mask = 2**batch_size - 1 if isinstance(entry, entries.Bind) else None
+            if ledger.apply_entry(logged, payload, bound_mask=bound_mask):
                 ledger.tables.write_signature(ledger.header.round, bytes(48), with_round=True)
         loop_cpu_s += time.thread_time() - start_cpu_s
         slowest_s = max(slowest_s, time.monotonic() - start_s)
@@ -97,16 +117,18 @@ def time_batches(label, log, *, batch_count, batch_size):
 @click.option("--batches", "batch_count", default=5000)
 @click.option("--batch-size", default=100)
 @click.option("--stored", "stored_count", default=0)
-def main(directory, batch_count, batch_size, stored_count):
+@click.option("--rules-version", default=RULES_VERSION)
+@click.option("--role", type=click.Choice(["archive", "signer"]), default="archive")
+def main(directory, batch_count, batch_size, stored_count, rules_version, role):
     tune_garbage_collector()
-    sizes = {"batch_count": batch_count, "batch_size": batch_size}
-    with open_log(directory) as log:
+    sizes = {"batch_count": batch_count, "batch_size": batch_size, "role": role}
+    with open_log(directory, rules_version, role) as log:
         time_batches("empty", log, **sizes)
         while log.ledger.counters.certified_count < stored_count:
             time_batches("filling", log, **sizes)
         for _ in range(3 if stored_count else 0):
             time_batches("full", log, **sizes)
-            with open_log(directory) as empty_log:
+            with open_log(directory, rules_version, role) as empty_log:
                 time_batches("empty", empty_log, **sizes)
 
 

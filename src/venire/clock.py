@@ -17,6 +17,11 @@ def read_clock_ms() -> float:
     return time.monotonic() * 1000
 
 
+def read_boot_time_ms() -> float:
+    """Unlike `time.monotonic`, this clock also advances while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME) * 1000
+
+
 def compensate_log_time_lag(log_time_ms: int) -> int:
     """Return the start for a deadline. A wrong wall clock can only delay it, within a bound."""
     lag_ms = int(time.time() * 1000) - log_time_ms

@@ -6,7 +6,7 @@ from tests.gateway.test_light import alter_rounds, call_gateway, cluster  # noqa
 from tests.gateway.test_tenant_directory import retire_second_gateway
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LOG_NAME
-from venire.feed import lease
+from venire import clock
 from venire.feed.lease import LEASE_DURATION_S, LEASE_WAIT_S
 
 # ruff: noqa: F811
@@ -105,13 +105,13 @@ def test_light_gateway_loses_the_lease_when_its_sources_repeat_an_old_round(
 
 
 def test_lease_expires_while_the_machine_is_suspended(cluster, clients, monkeypatch):
-    machine, read_clock_s = cluster.machines["gateway-0"], lease.time.clock_gettime
+    machine, read_clock_s = cluster.machines["gateway-0"], clock.time.clock_gettime
     assert has_lease(cluster, machine)
     monkeypatch.setattr(
-        lease.time,
+        clock.time,
         "clock_gettime",
         lambda clock_id: (
-            read_clock_s(clock_id) + LEASE_DURATION_S * (clock_id == lease.time.CLOCK_BOOTTIME)
+            read_clock_s(clock_id) + LEASE_DURATION_S * (clock_id == clock.time.CLOCK_BOOTTIME)
         ),
     )
     assert not has_lease(cluster, machine)

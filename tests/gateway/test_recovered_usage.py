@@ -14,19 +14,21 @@ network = test_usage.network
 
 
 @pytest.mark.parametrize(
-    "is_retired",
+    ("is_retired", "rules_version"),
     [
-        False,
+        (False, 3),
+        (True, 4),
         pytest.param(
             True,
+            3,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="every witness must be in the policy"
             ),
         ),
     ],
 )
-def test_recovered_count_is_passed_on_after_its_witness_stops(is_retired):
-    with SimulatedCluster(gateway_count=3, rules_version=3) as cluster:
+def test_recovered_count_is_passed_on_after_its_witness_stops(is_retired, rules_version):
+    with SimulatedCluster(gateway_count=3, rules_version=rules_version) as cluster:
         for _ in range(10):
             cluster.add_node()
         clients, run_for = Clients(cluster), cluster.loop.run_for

@@ -23,8 +23,8 @@ from venire.replica.messages import ErasedUsage
 
 
 @pytest.fixture
-def network():
-    with start_network(3) as (cluster, clients):
+def network(request):
+    with start_network(getattr(request, "param", 3)) as (cluster, clients):
         store_tenant(cluster)
         yield cluster, clients
 
@@ -239,8 +239,20 @@ def test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down(
     assert read_totals(cluster, "gateway-1") == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a gateway waits only 30 s for the others' counts"
+@pytest.mark.parametrize(
+    "network",
+    [
+        4,
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a gateway waits only 30 s for the others' counts",
+            ),
+        ),
+    ],
+    indirect=True,
 )
 def test_erased_request_counts_if_the_other_gateways_stay_down_for_a_minute(network):
     cluster, _ = network

@@ -74,7 +74,7 @@ def test_certify_needs_the_position_of_its_draw_and_the_exact_sums(log):
         log.assert_rejected(
             replace(entry, draw_position=entry.draw_position + offset), batch.payload
         )
-    for aggregate in (entry.evidence.worker_signatures[0], bls.ZERO_SIGNATURE, bytes(48)):
+    for aggregate in (entry.evidence.worker_signatures[0], bls.sum_signatures(()), bytes(48)):
         evidence = replace(entry.evidence, aggregates=(aggregate,))
         log.assert_rejected(replace(entry, evidence=evidence), batch.payload)
     evidence = replace(entry.evidence, workers=(*entry.evidence.workers[:5], 9))
@@ -218,6 +218,38 @@ def test_bind_that_precedes_a_dropped_void_is_invalid(log, monkeypatch, cause):
     assert len(list(log.ledger.tables.voids.scan())) == (cause == "count")
     log.assert_rejected(early.build_accept(), early.payload)
     assert late.accept()
+
+
+def test_earlier_entries_are_invalid_in_a_new_network(log):
+    batch = ManualBatch(log)
+    entry = batch.build_accept()
+    fields = {name: getattr(entry, name) for name in entries.Accept.__struct_fields__}
+    log.assert_rejected(entries.Accept(**fields), batch.payload)
+    proven = build_proven_eviction(log)
+    log.assert_rejected(
+        entries.Evict(**{name: getattr(proven, name) for name in entries.Evict.__struct_fields__})
+    )
+
+
+@pytest.mark.parametrize("delay_ms", [20_000, limits.UPGRADE_GRACE_MS + 1])
+def test_batch_in_flight_finishes_only_shortly_after_the_upgrade(delay_ms):
+    log = create_log(rules_version=3)
+    batch = ManualBatch(log, is_itemized=True)
+    assert log.change_policy(rules_version=4)
+    log.advance_epoch()
+    log.advance_time(delay_ms)
+    is_timely = delay_ms < limits.UPGRADE_GRACE_MS
+    assert (batch.accept(), batch.commit(), batch.settle()) == (is_timely, True, is_timely)
+    assert log.ledger.counters.certified_count == is_timely
+
+
+def test_earlier_accept_cannot_pass_a_void():
+    log = create_log(rules_version=3)
+    batch = ManualBatch(log, is_itemized=True)
+    assert log.change_policy(rules_version=4)
+    log.advance_epoch()
+    assert log.append_entry(build_void(batch.request_keys))
+    log.assert_rejected(batch.build_accept(), batch.payload)
 
 
 def test_pruning_names_a_position_and_keeps_that_of_earlier_rules():

@@ -10,9 +10,11 @@ from tests.gateway.test_retention import (
     read_erased_mask,
     store_tenants,
 )
+from tests.gateway.test_tenant_directory import start_network
 from tests.simulation.loop import START_TIME_MS
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import LOG_NAME
+from venire.log.settlements import SettlementWindow
 from venire.protocol.entries import Commit, Settle, decode_record
 
 DAY_S = 86_400
@@ -136,7 +138,7 @@ def test_gateway_binds_nothing_while_log_time_is_stale(cluster, clients, has_res
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="the settlement window is measured in log time, which an outage stops",
+    reason="before version 4, the settlement window is in log time, which an outage stops",
 )
 def test_settlement_is_invalid_a_minute_after_its_commit(cluster, clients, monkeypatch):
     def delay_settlements(data):
@@ -157,6 +159,46 @@ def test_settlement_is_invalid_a_minute_after_its_commit(cluster, clients, monke
     restart_machines(cluster, replicas)
     cluster.loop.run_for(3)
     assert not cluster.read_tables("gateway-0").entries[position].is_valid
+
+
+def test_certify_is_invalid_a_minute_after_its_commit(monkeypatch):
+    """The simulated log gets the real member's check."""
+
+    def delay_settlements(data):
+        if isinstance(decode_record(data)[0], Settle):
+            settlements.append(data)
+        else:
+            append_record(data)
+
+    async def read_end_position():
+        return cluster.log.get_end_position()
+
+    async def append_settlement():
+        append_record(window.invalidate_if_late(settlements[0]))
+
+    with start_network(4) as (cluster, clients):
+        settlements, append_record = [], cluster.log.append_record
+        window, member = (
+            SettlementWindow(read_end_position),
+            cluster.create_process("member", "driver"),
+        )
+        member.start_task(window.run())
+        cluster.loop.run_for(0.1)
+        monkeypatch.setattr(cluster.log, "append_record", delay_settlements)
+        clients.start_operation(cluster.machines["gateway-0"], "id", "text", deadline_ms=600_000)
+        cluster.loop.run_until(lambda: settlements, timeout_s=5)
+        assert member.context.run(window.invalidate_if_late, settlements[0]) == settlements[0]
+        replicas = cluster.list_machines("gateway", "signer")
+        crash_machines(replicas)
+        cluster.loop.run_for(60)
+        member.start_task(append_settlement())
+        cluster.loop.run_for(0)
+        position = cluster.log.get_end_position()
+        monkeypatch.undo()
+        restart_machines(cluster, replicas)
+        cluster.loop.run_for(3)
+        logged = cluster.read_tables("gateway-0").entries[position]
+        assert isinstance(logged.entry, Settle) and not logged.is_valid
 
 
 def test_honest_gateway_ignores_votes_that_arrive_a_minute_into_an_outage(

@@ -6,7 +6,7 @@ from multiprocessing import Pool
 
 import click
 
-from tests.simulation.scenario import generate_scenario, run_scenario
+from tests.simulation.scenario import generate_scenario, generate_version_4_scenario, run_scenario
 
 
 @click.command()
@@ -14,10 +14,12 @@ from tests.simulation.scenario import generate_scenario, run_scenario
 @click.option("--count", type=click.IntRange(1), default=1, help="Consecutive seeds to run.")
 @click.option("--jobs", type=click.IntRange(1), default=1, help="Parallel processes.")
 @click.option("--real", "is_real", is_flag=True, help="Use BLS12-381 and the shipped model.")
-def main(first_seed, count, jobs, is_real):
+@click.option("--rules-4", "is_version_4", is_flag=True, help="Start under it, or upgrade to it.")
+def main(first_seed, count, jobs, is_real, is_version_4):
     """Simulate a network under faults. Exit with status 1 if a guarantee is violated."""
     seeds = range(first_seed, first_seed + count)
-    scenarios = [generate_scenario(seed, is_real=is_real) for seed in seeds]
+    generate = generate_version_4_scenario if is_version_4 else generate_scenario
+    scenarios = [generate(seed, is_real=is_real) for seed in seeds]
     totals, failed_seeds = Counter(), []
     with Pool(jobs) as pool:
         for result in pool.imap_unordered(run_scenario, scenarios):

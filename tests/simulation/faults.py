@@ -173,6 +173,11 @@ class FaultInjector:
         self._cluster.log.append_record(encode_record(self._cluster.keys.sign_policy(self._policy)))
         yield
 
+    async def upgrade_rules(self, *, delay_s):
+        await asyncio.sleep(delay_s)
+        self._policy = replace(self._policy, sequence=self._policy.sequence + 1, rules_version=4)
+        self._cluster.log.append_record(encode_record(self._cluster.keys.sign_policy(self._policy)))
+
     async def replace_departed_nodes(self):
         """Replace in kind after a departure, so that at most a fifth of nodes is dishonest."""
         while True:

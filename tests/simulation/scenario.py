@@ -1,7 +1,7 @@
 """One run: start a cluster, apply load and faults, stop the faults, and check every guarantee."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 from unittest.mock import patch
 
@@ -25,6 +25,8 @@ class Scenario:
     seed: int
     is_real: bool = False
     rules_version: int = 2
+    # If so, the policy changes to version 4 this long into the load.
+    upgrade_delay_s: float | None = None
     node_count: int = 10
     gateway_count: int = 3
     light_gateway_count: int = 0  # In addition to `gateway_count`.
@@ -77,6 +79,14 @@ def generate_scenario(seed, *, is_real=False):
         rules_version=(2, 2, RULES_VERSION, RULES_VERSION)[variant_index := random.randrange(4)],
         light_gateway_count=random.choice((0, 0, 1, 2)) if variant_index else 0,
     )
+
+
+def generate_version_4_scenario(seed, *, is_real=False):
+    """The network of an odd seed starts under version 3, and upgrades in the middle of its load."""
+    scenario = generate_scenario(seed, is_real=is_real)
+    if seed % 2:
+        return replace(scenario, rules_version=3, upgrade_delay_s=scenario.duration_s / 2)
+    return replace(scenario, rules_version=4)
 
 
 def _select_eligible_sets(cluster, scenario):
@@ -153,6 +163,8 @@ def _apply_load(scenario, cluster, clients):
         )
     )
     cluster.create_process("operator", "driver").start_task(injector.replace_departed_nodes())
+    if scenario.upgrade_delay_s is not None:
+        driver.start_task(injector.upgrade_rules(delay_s=scenario.upgrade_delay_s))
     cluster.loop.run_for(scenario.duration_s)
     if driver.exit_error:
         raise driver.exit_error

@@ -5,7 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.scenario import Scenario, generate_scenario, run_scenario
+from tests.simulation.scenario import (
+    Scenario,
+    generate_scenario,
+    generate_version_4_scenario,
+    run_scenario,
+)
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.protocol.limits import RULES_VERSION
 
@@ -16,6 +21,33 @@ def test_generated_scenario_violates_nothing(seed):
     result = run_scenario(generate_scenario(seed))
     assert result.violations == {}
     assert result.counts["certified"] > 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_generated_scenario_under_version_4_violates_nothing(seed):
+    result = run_scenario(generate_version_4_scenario(seed))
+    assert result.violations == {}
+    assert result.counts["Certify"] > 0
+
+
+@pytest.mark.parametrize("strategy", ["forge", "forge-worker"])
+def test_forgers_are_evicted_with_proofs_under_version_4(strategy):
+    result = run_scenario(
+        Scenario(seed=0, strategy=strategy, rules_version=4, light_gateway_count=1)
+    )
+    assert result.violations == {}
+    assert result.counts["EvictProven"] > 0
+
+
+def test_upgrade_under_load_fails_no_request_and_no_entry():
+    options = {"requests_per_second": 60.0, "duration_s": 2.0, "light_gateway_count": 1}
+    faults = {"faults_per_second": 1e-9, "mean_latency_s": 0.01}
+    result = run_scenario(
+        Scenario(seed=0, rules_version=3, upgrade_delay_s=0.5, **options, **faults)
+    )
+    assert result.violations == {}
+    assert result.counts["Settle"] > 0 < result.counts["Certify"]
+    assert not any(result.counts[f"{name} (invalid)"] for name in ("Accept", "Settle", "Malformed"))
 
 
 def test_forging_worker_stops_no_gateway_with_two_commits_per_second():

@@ -15,7 +15,6 @@ from venire.protocol.evidence import (
     Execution,
     build_execution,
     compute_commitment,
-    sum_signatures,
 )
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 from venire.protocol.payloads import ItemizedPayload, hash_items
@@ -36,6 +35,7 @@ class ManualBatch:
         tenant_id=TENANT_ID,
         model_id=None,
         excluded_keys=(),
+        is_itemized=False,
     ):
         self._log, self._keys = log, log.keys
         random = log.keys.random
@@ -67,7 +67,7 @@ class ManualBatch:
         self.draw_round = None
         self._admitted_position = log.ledger.header.log_position
         self.payload = PAYLOAD
-        if self._is_version_4:
+        if self._is_version_4 or is_itemized:
             self.payload = ItemizedPayload(b"", [PAYLOAD] * len(request_ids)).encode()
         self._hashes = {
             "payload_hash": hash_payload(self.payload),
@@ -166,7 +166,7 @@ class ManualBatch:
         )
 
     def _collect_signatures(self, signatures):
-        return (sum_signatures(list(signatures)),) if self._is_version_4 else tuple(signatures)
+        return (bls.sum_signatures(signatures),) if self._is_version_4 else tuple(signatures)
 
     def _sign_execution(self, public_key, execution, draw):
         message = execution.compute_message(self._keys.network_id, draw)

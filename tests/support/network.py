@@ -132,7 +132,14 @@ class InMemoryNetwork:
         )
 
     def bind_requests(self, requests):
-        assert self.log.append_entry(*build_accept(requests, self.keyring, gateway="gateway-0"))
+        assert self.log.append_entry(
+            *build_accept(
+                requests,
+                self.keyring,
+                gateway="gateway-0",
+                rules_version=self.ledger.header.rules_version,
+            )
+        )
 
     def submit(self, text, request_id=None, *, is_scheduled=True, **options):
         """Bind a request without running anything, and return its ID."""

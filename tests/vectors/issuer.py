@@ -23,7 +23,6 @@ from venire.protocol.evidence import (
     Evidence,
     build_execution,
     compute_commitment_leaf,
-    sum_signatures,
 )
 from venire.protocol.header import Header
 from venire.protocol.inputs import ModelInput
@@ -247,7 +246,7 @@ def issue_answer(
         for segment_index, worker_index in enumerate(evidence.workers)
     )
     if is_summed:
-        worker_signatures = (sum_signatures(worker_signatures),)
+        worker_signatures = (bls.sum_signatures(worker_signatures),)
     evidence = replace(evidence, worker_signatures=worker_signatures)
     commitment = evidence.compute_commitment()
     draw = sign_inclusion(
@@ -281,7 +280,7 @@ def issue_answer(
             )
         )
     if is_summed:
-        aggregates = [sum_signatures(aggregates)]
+        aggregates = [bls.sum_signatures(aggregates)]
     evidence = alter_evidence(
         replace(evidence, bitmaps=tuple(bitmaps), aggregates=tuple(aggregates))
     )

@@ -159,6 +159,11 @@ class FeedConnection(MessageConnection[Any]):
                 outcome_leaves=self._list_outcome_leaves(indexed.update, entries),
                 follows_gap=follows_gap,
                 taken_keys=taken_keys,
+                settled_leaves={
+                    logged.position: leaf
+                    for logged in entries
+                    if (leaf := completed.settled_leaves.get(logged.position))
+                },
             )
         )
 

@@ -68,7 +68,7 @@ class Follower(Replica):
         self._handle_gateway_query = handle_gateway_query
         # As its own gateway last reported them.
         self.is_serving = False
-        self.api_port = 0
+        self.api_port = self.gateway_round = 0
         self.needs_restart = False
         self.lease = Lease(self.log)
         # The light gateways that have just connected, and the latest heartbeat of the live ones.
@@ -93,6 +93,7 @@ class Follower(Replica):
             is_serving=self.is_serving,
             api_port=self.api_port,
             supports_queries=True,
+            gateway_round=self.gateway_round,
         )
 
     def is_current(self) -> bool:
@@ -198,14 +199,30 @@ class Follower(Replica):
         names = {spec.name for spec in self.get_epoch().policy.list_ledger_gateways()} - {self.name}
 
         def has_all_confirmations() -> bool:
-            if self.lease.may_have_retired_holder():
-                return False
             statuses = self.get_gateway_statuses().items()
             return names <= {name for name, item in statuses if item.signed_round >= round_number}
 
+        await self._wait_for_confirmations(has_all_confirmations)
+
+    async def wait_for_gateways(self, round_number: int) -> None:
+        """Return once no gateway admits a request without having the round `round_number`."""
+
+        def has_all_confirmations() -> bool:
+            rounds = {
+                name: item.gateway_round for name, item in self._get_gateway_reports().items()
+            }
+            rounds[self.name] = self.gateway_round
+            specs = self.get_epoch().policy.gateways
+            return all(rounds.get(spec.name, 0) >= round_number for spec in specs)
+
+        await self._wait_for_confirmations(has_all_confirmations)
+
+    async def _wait_for_confirmations(self, has_all_confirmations: Callable[[], bool]) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(LEASE_WAIT_S):
-                await self.wait_until(has_all_confirmations)
+                await self.wait_until(
+                    lambda: not self.lease.may_have_retired_holder() and has_all_confirmations()
+                )
 
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
         is_durable = await super().append_entry(entry, payload)

@@ -76,6 +76,7 @@ class LocalFeedConnection(FeedConnection):
             heartbeat.is_serving,
             heartbeat.api_port,
         )
+        self._follower.gateway_round = heartbeat.gateway_round
         if self._adoption_timer is None:
             self._adopt_requests()
 

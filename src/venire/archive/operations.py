@@ -111,10 +111,11 @@ class LedgerOperations:
         self._require_later_rules()
         get_state = self._follower.ledger.requests.get_state
         if get_state(operation.request_key) is None:
-            if await self._may_be_held(operation.request_key):
-                # Each tombstone enlarges the ledger.
+            has_voids = self._follower.signed_header.rules_version >= 4
+            if has_voids or await self._may_be_held(operation.request_key):
+                # Each void or tombstone enlarges the ledger.
                 self._tombstone_limits.take_token(operation.tenant_id)
-                await self._eraser.append_tombstone(operation.request_key)
+                await self._eraser.cover_unbound_key(operation.request_key)
             else:  # A gateway may have bound it just before the query.
                 await self._follower.wait_for_barrier()
         state = get_state(operation.request_key)

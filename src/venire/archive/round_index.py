@@ -16,6 +16,7 @@ from venire.protocol.entries import (
     LoggedEntry,
     PutRecord,
     Settle,
+    Void,
 )
 from venire.protocol.limits import SETTLE_WINDOW_MS
 
@@ -68,7 +69,7 @@ class RoundIndex:
                     entries[commit[0]].append(logged)
                 case ChangeTenants() if logged.is_valid:
                     record_keys.append(TENANTS_RECORD_KEY)
-                case Evict() if logged.is_valid:
+                case Evict() | Void() if logged.is_valid:
                     entries[None].append(logged)
         while commits and next(iter(commits.values()))[1] < time_ms:
             commits.popitem(last=False)

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 from typing import Final, NamedTuple, TypeAlias, TypeVar
@@ -15,7 +15,8 @@ from venire.feed.interface import RoundUpdate
 from venire.feed.records import WITNESS_SEPARATOR, UsageRecord
 from venire.feed.upgrades import has_old_rules
 from venire.ledger.ledger import Ledger
-from venire.protocol.entries import Accept, LoggedEntry
+from venire.protocol.entries import Accept, Bind, LoggedEntry
+from venire.protocol.payloads import iterate_indices
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
 from venire.replica.messages import MAX_USAGE_ROW_COUNT, ErasedUsage, ListErasedUsage
 from venire.replica.peers import RECONNECT_TIMEOUT_S
@@ -27,7 +28,7 @@ Totals: TypeAlias = dict[Key, tuple[int, int]]
 
 _CURSOR_NAME: Final = b"usage"
 _SCAN_INTERVAL_S: Final = 1.0
-_PAYLOADS_PER_STEP: Final = 64
+_ROWS_PER_STEP: Final = 64
 # How long a missing gateway suspends the publications after a catch-up. Rows accumulate meanwhile.
 _RECOVERY_TIMEOUT_S: Final = 30.0
 
@@ -46,20 +47,19 @@ def add_totals(totals: Totals[Key], addends: Totals[Key]) -> None:
 
 
 def count_bindings(ledger: Ledger, keyring: Keyring, logged: LoggedEntry) -> EntryUsage | None:
-    """Count the requests that `logged` has bound. Return None unless its payload has sizes."""
+    """Count the requests that `logged` has bound. Return None unless it has billing data."""
     entry, position = logged.entry, logged.position
     if not (logged.is_valid and isinstance(entry, Accept)):
         return None
+    payload = None if isinstance(entry, Bind) else ledger.tables.payloads.get(position)
     try:
-        billing = keyring.read_billing(
-            ledger.tables.payloads.get(position) or b"", len(entry.request_keys)
-        )
+        billing = keyring.read_billing(entry, payload or b"")
     except UnreadablePayloadError:
         return None
     # An itemized payload drops the text of each key that an earlier entry has bound.
     uncertain_mask = ledger.erasures.get_dropped_mask(position) if entry.items_hash else -1
     sizes_bytes, unbound_mask = billing.text_sizes_bytes, 0
-    for index in _iterate_indices(uncertain_mask % 2 ** len(sizes_bytes)):
+    for index in iterate_indices(uncertain_mask % 2 ** len(sizes_bytes)):
         state = ledger.requests.get_state(entry.request_keys[index])
         if state is None or (state.accept_position, state.accept_index) != (position, index):
             unbound_mask |= 1 << index
@@ -69,15 +69,9 @@ def count_bindings(ledger: Ledger, keyring: Keyring, logged: LoggedEntry) -> Ent
         if mask.bit_count() == len(sizes_bytes):
             totals[tenant_id] = len(sizes_bytes), sum(sizes_bytes)
         elif mask:
-            size_bytes = sum(map(sizes_bytes.__getitem__, _iterate_indices(mask)))
+            size_bytes = sum(map(sizes_bytes.__getitem__, iterate_indices(mask)))
             totals[tenant_id] = mask.bit_count(), size_bytes
     return EntryUsage(entry.gateway, billing.month, totals)
-
-
-def _iterate_indices(mask: int) -> Iterator[int]:
-    while mask:
-        yield (index := mask.bit_length() - 1)
-        mask ^= 1 << index
 
 
 class UnpublishedUsage:
@@ -138,11 +132,13 @@ class UnpublishedUsage:
             if self.is_scan_pending():  # An erasure since the latest query may precede the scan.
                 self._invalidate_answers()
                 self._recovery_end_s = math.inf
-            rows = tables.payloads.scan_encoded(range(self.position + 1, end_position + 1))
-            positions = [int.from_bytes(key) for key, _ in islice(rows, _PAYLOADS_PER_STEP)]
+            # A `Bind` counts without its payload, which may be gone.
+            table = tables.entries if self._ledger.header.rules_version >= 4 else tables.payloads
+            rows = table.scan_encoded(range(self.position + 1, end_position + 1))
+            positions = [int.from_bytes(key) for key, _ in islice(rows, _ROWS_PER_STEP)]
             for position in positions:
                 self._count_entry(tables.entries[position])
-            self.position = positions[-1] if len(positions) == _PAYLOADS_PER_STEP else end_position
+            self.position = positions[-1] if len(positions) == _ROWS_PER_STEP else end_position
             self._store_rows()
         return self.position >= end_position
 
@@ -182,6 +178,7 @@ class UnpublishedUsage:
         return (
             logged.is_valid
             and isinstance(entry, Accept)
+            and not isinstance(entry, Bind)
             and not self._ledger.tables.payloads.get(position)
             and any(
                 state is not None and state.accept_position == position
@@ -252,6 +249,7 @@ class UnpublishedUsage:
             logged
             and logged.is_valid
             and isinstance(logged.entry, Accept)
+            and not isinstance(logged.entry, Bind)
             and logged.entry.items_hash  # A stored row may sum the entries of rules version 1.
             and position not in self.rows
             and tables.payloads.get(position) is None

@@ -125,9 +125,13 @@ class TenantAdministrator:
             time_ms = network.fetch_latest_header().time_ms
             tenant.erased_before_ms = max(tenant.erased_before_ms, time_ms + 1)
 
-        # The first cutoff makes the gateways bind the waiting requests, which the second covers.
-        _, tenants_round = self._edit_tenants(advance_cutoff, waits_for_leases=False)
-        if not network.wait_out_leases(tenants_round):
+        # The second cutoff covers every request that precedes the first entry. From version 4, that
+        # entry voids the others. Before, it makes the gateways bind them.
+        has_voids = network.fetch_latest_header().rules_version >= 4
+        _, tenants_round = self._edit_tenants(
+            advance_cutoff, waits_for_leases=False, voided_name=tenant_name if has_voids else None
+        )
+        if not (has_voids or network.wait_out_leases(tenants_round)):
             time.sleep(_MAX_WRITE_DURATION_S)  # A gateway may append until its lease ends.
         # The final wait for the leases is for a later round, so it covers this one.
         _, tenants_round = self._edit_tenants(advance_cutoff, waits_for_leases=False)
@@ -178,7 +182,11 @@ class TenantAdministrator:
         return tenants
 
     def _edit_tenants(
-        self, edit: Callable[[list[Tenant]], Result], *, waits_for_leases: bool = True
+        self,
+        edit: Callable[[list[Tenant]], Result],
+        *,
+        waits_for_leases: bool = True,
+        voided_name: str | None = None,
     ) -> tuple[Result, int]:
         """Return the result of `edit`, and the round that holds the change."""
         for _ in range(_MAX_ATTEMPT_COUNT):
@@ -186,9 +194,18 @@ class TenantAdministrator:
             keyring = self._load_checked_keyring()
             tenants = self._decrypt_tenants(previous, keyring)
             result = edit(tenants)
+            voided_keys = tuple(
+                keyring.derive_tenant_key(item.tenant_id)
+                for item in tenants
+                if item.name == voided_name
+            )
             with suppress(ConflictError):
                 return result, self._store_tenants(
-                    tenants, previous, keyring, waits_for_leases=waits_for_leases
+                    tenants,
+                    previous,
+                    keyring,
+                    waits_for_leases=waits_for_leases,
+                    voided_keys=voided_keys,
                 )
         raise DeploymentError(f"other commands changed the tenants {_MAX_ATTEMPT_COUNT} times")
 
@@ -199,6 +216,7 @@ class TenantAdministrator:
         keyring: Keyring,
         *,
         waits_for_leases: bool = True,
+        voided_keys: tuple[bytes, ...] = (),
     ) -> int:
         # A gateway's file or a leaked operator key may have set a time that erases future requests.
         time_ms = self._network.fetch_latest_header().time_ms
@@ -209,6 +227,7 @@ class TenantAdministrator:
             previous,
             network_id=self._network.network_id,
             operator_secret=self._operator.read_keys().operator_secret,
+            voided_keys=voided_keys,
         )
         round_number = self._network.submit_tenants(entry)
         if waits_for_leases:

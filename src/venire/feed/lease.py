@@ -7,11 +7,11 @@ lack an entry that is durable now. Only durations on monotonic clocks are compar
 
 import asyncio
 import math
-import time
 from collections import deque
 from contextlib import suppress
 from typing import Final, NamedTuple
 
+from venire.clock import read_boot_time_ms
 from venire.feed.errors import UnavailableError
 from venire.log.interface import LogUnavailableError, OrderedLog
 from venire.protocol.header import Header
@@ -30,11 +30,6 @@ _RENEWAL_INTERVAL_S: Final = 0.5
 _ROUND_TRIP_SAMPLE_COUNT: Final = 30
 
 
-def read_boot_time_ms() -> float:
-    """Unlike `time.monotonic`, this clock also advances while the machine is suspended."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME) * 1000
-
-
 class _Renewal(NamedTuple):
     log_position: int
     end_ms: float
@@ -46,7 +41,7 @@ class Lease:
         # By `read_boot_time_ms`, which all processes of a machine share.
         self.end_ms = -math.inf
         self.applied_round = 0
-        self._applied_position = 0
+        self.applied_position = 0
         self._is_listed = False
         self._policy: Policy | None = None
         self._retired_end_ms = -math.inf
@@ -78,10 +73,10 @@ class Lease:
             self._retired_end_ms = read_boot_time_ms() + 1000 * LEASE_WAIT_S
         self._policy = policy
         # The new source of a light gateway can be behind the previous one.
-        if header.log_position < self._applied_position or not is_listed:
+        if header.log_position < self.applied_position or not is_listed:
             self.end_ms = -math.inf
             self._renewals = deque(maxlen=self._renewals.maxlen)  # Also omits a read in flight.
-        self.applied_round, self._applied_position = header.round, header.log_position
+        self.applied_round, self.applied_position = header.round, header.log_position
         self._is_listed = is_listed
         self._apply_renewals()
 
@@ -97,7 +92,7 @@ class Lease:
 
     def _apply_renewals(self) -> None:
         renewals = self._renewals
-        while self._is_listed and renewals and renewals[0].log_position <= self._applied_position:
+        while self._is_listed and renewals and renewals[0].log_position <= self.applied_position:
             self.end_ms = renewals.popleft().end_ms
 
 

@@ -6,6 +6,7 @@ from msgspec import Meta, field
 
 from venire.feed.calls import Cancel, Perform, Read, Results
 from venire.feed.interface import OutcomeCounts
+from venire.ledger.ledger import SettledLeaf
 from venire.ledger.schema import SharedRecord
 from venire.protocol.encoding import Hash, Uint
 from venire.protocol.entries import ChangeTenants, LoggedEntry, PublicRound
@@ -46,6 +47,7 @@ class LightHeartbeat(Message, frozen=True):
     # What the sender's own archive needs in order to choose the requests that it takes over.
     served_model_ids: _ModelIds = ()
     is_congested: bool = False
+    gateway_round: Uint = 0  # As in `Status`.
 
 
 class Subscribe(Message, frozen=True):
@@ -93,7 +95,7 @@ class FeedRound(Message, frozen=True, kw_only=True):
     """The part of a round that concerns the subscriber. Most other rounds are omitted."""
 
     signed_header: SignedHeader
-    # The subscriber's own entries, and evictions.
+    # The subscriber's own entries, evictions and voids.
     entries: list[LoggedEntry]
     commitments: tuple[bytes, ...]
     # The keys of its `Accept` entries that those entries did not bind.
@@ -110,6 +112,8 @@ class FeedRound(Message, frozen=True, kw_only=True):
     follows_gap: bool = False  # Rounds that concern the subscriber may have been omitted.
     # Keys that the subscriber has looked up here, and that another gateway has since bound.
     taken_keys: tuple[bytes, ...] = ()
+    # As in `CompletedRound`, for `entries`.
+    settled_leaves: dict[Uint, SettledLeaf] = field(default_factory=dict)
 
 
 class TenantsProof(Message, frozen=True):

@@ -12,9 +12,9 @@ from contextlib import suppress
 from statistics import median_low
 from typing import Any, Final, NamedTuple
 
+from venire.clock import read_boot_time_ms
 from venire.feed.calls import Settings
 from venire.feed.interface import RoundUpdate
-from venire.feed.lease import read_boot_time_ms
 from venire.feed.local import Adopt, LinkCommand, RelayReport
 from venire.feed.messages import TenantsProof
 from venire.feed.records import SharedRecords

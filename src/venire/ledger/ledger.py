@@ -1,9 +1,9 @@
 """Applies log entries in order and cuts rounds. Every header is a pure function of the log."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import groupby
-from typing import Final
+from typing import Final, NamedTuple
 
 from venire.errors import VenireError
 from venire.ledger.erasure import Erasures, PayloadChange, build_voided_change, get_absent_mask
@@ -30,17 +30,18 @@ from venire.ledger.schema import (
 from venire.ledger.store import KeyValueStore
 from venire.ledger.voids import Voids
 from venire.protocol import entries
+from venire.protocol.certificate import LeafBitmap
 from venire.protocol.effects import (
     compute_effects_hash,
     encode_effects,
 )
-from venire.protocol.encoding import ZERO_HASH
+from venire.protocol.encoding import ZERO_HASH, Uint
 from venire.protocol.entries import LoggedEntry
 from venire.protocol.epochs import EpochHistory, build_genesis_epoch
 from venire.protocol.evidence import compute_commitment_leaf
 from venire.protocol.header import Header
 from venire.protocol.limits import SETTLE_WINDOW_MS
-from venire.protocol.merkle import MerkleTree
+from venire.protocol.merkle import MerklePath, MerkleTree
 from venire.protocol.policy import Genesis, Policy, check_rules_version
 from venire.protocol.quorum import compute_dishonest_count
 from venire.protocol.threshold import compute_threshold
@@ -65,6 +66,14 @@ class ForeignStoreError(VenireError):
     """A store belongs to another network than the genesis file."""
 
 
+class SettledLeaf(NamedTuple):
+    """The outcome leaf of a settlement of version 4."""
+
+    certified: LeafBitmap
+    outcome_index: Uint
+    path: MerklePath
+
+
 @dataclass(frozen=True, slots=True)
 class CompletedRound:
     header: Header
@@ -72,6 +81,8 @@ class CompletedRound:
     commitments: tuple[bytes, ...]
     bound_keys: list[bytes]
     finished_keys: list[bytes]
+    # By the position of each `Settle` that has certified a request.
+    settled_leaves: Mapping[int, SettledLeaf] = field(default_factory=dict)
 
 
 def build_commitment_tree(commitments: tuple[bytes, ...]) -> MerkleTree:
@@ -539,7 +550,15 @@ class Ledger:
         )
         self._apply_erasures(self._payload_changes, used_masks, header.rules_version)
         completed = CompletedRound(
-            header, self._entries, commitments, requests.bound_keys, list(requests.finished_keys)
+            header,
+            self._entries,
+            commitments,
+            requests.bound_keys,
+            list(requests.finished_keys),
+            {
+                position: SettledLeaf(certified, index, outcome_tree.get_path(index))
+                for position, (certified, index) in requests.get_settled_leaves().items()
+            },
         )
         self._open_round()
         return completed

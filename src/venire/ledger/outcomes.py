@@ -43,6 +43,8 @@ class RoundOutcomes:
         self.round_number = round_number
         # In the order of `outcomes_root`. An open round appends to it.
         self.runs: list[FinishedRun] = []
+        # Set by `compute_leaves`, by the position of each `Settle`: its bitmap and leaf's index.
+        self.settled_leaves: dict[int, tuple[bytes, int]] = {}
         self.set_rules_version(rules_version)
 
     def set_rules_version(self, rules_version: int) -> None:
@@ -76,13 +78,10 @@ class RoundOutcomes:
                 )
         return outcomes
 
-    def collect_certified_masks(self) -> dict[int, int]:
-        return collect_certified_masks(finished.run for finished in self.runs)
-
     def compute_leaves(self, get_evidence_hash: Callable[[int], bytes]) -> list[bytes]:
         """Return the leaves of `outcomes_root`. `get_evidence_hash` takes a `Settle`'s position."""
         leaves: list[bytes] = []
-        masks = self.collect_certified_masks()
+        masks = collect_certified_masks(finished.run for finished in self.runs)
         for run, keys, commitments in self.runs:
             if not (position := run.settle_position):
                 leaves += (
@@ -102,6 +101,7 @@ class RoundOutcomes:
                 ]
             elif mask := masks.pop(position, 0):
                 evidence_hash, certified = get_evidence_hash(position), encode_mask(mask)
+                self.settled_leaves[position] = certified, len(leaves)
                 leaves.append(
                     compute_settled_leaf(evidence_hash=evidence_hash, certified=certified)
                 )

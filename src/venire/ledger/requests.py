@@ -132,6 +132,9 @@ class RequestRegistry:
         if self._rules_version >= 4:
             del self._tables.pending_masks[position]
 
+    def get_settled_leaves(self) -> Mapping[int, tuple[bytes, int]]:
+        return self._round_outcomes.settled_leaves
+
     def collect_effects(self) -> RoundEffects:
         """Each certified run is already as long as possible, and each refusal is its own run."""
         runs: list[OutcomeRun] = []

@@ -52,8 +52,7 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
         case entries.Accept():
             pending_count = ledger.requests.gateway_pending_counts[entry.gateway]
             is_full = policy.rules_version > 1 and pending_count >= limits.MAX_PENDING_PER_GATEWAY
-            is_stale = isinstance(entry, entries.Bind) and not ledger.voids.can_bind(entry)
-            return None if is_full or is_stale else []
+            return [] if not is_full and ledger.voids.can_bind(entry) else None
         case entries.Sync():
             return []
         case entries.Commit():
@@ -107,9 +106,19 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
 def is_of_current_rules(ledger: Ledger, entry: entries.Entry) -> bool:
     if ledger.header.rules_version < entries.get_first_version(entry):
         return False
+    if ledger.header.rules_version >= 4 and not isinstance(entry, entries.Version4Entry):
+        if isinstance(entry, entries.Accept | entries.Settle):
+            return bool(entry.items_hash) and _is_in_upgrade_grace(ledger)
+        if isinstance(entry, entries.Evict):
+            return False
     if ledger.header.rules_version > 1:
         return not isinstance(entry, entries.ReportAbsence | entries.Ban)
     return isinstance(entry, entries.ChangePolicy) or not entries.requires_version_2(entry)
+
+
+def _is_in_upgrade_grace(ledger: Ledger) -> bool:
+    start_time_ms = ledger.tables.get_version_4_state().start_time_ms
+    return 0 < start_time_ms >= ledger.time_ms - limits.UPGRADE_GRACE_MS
 
 
 def build_signature_check(ledger: Ledger, entry: SignedEntry) -> SignatureCheck:
@@ -233,7 +242,9 @@ def can_settle(
 ) -> bool:
     """Return whether the present rules allow the form of `entry`, which `draw` has drawn."""
     if isinstance(entry, entries.RedactedSettle):
-        return ledger.header.rules_version >= 4 or not entry.evidence.is_summed()
+        if ledger.header.rules_version < 4:
+            return not entry.evidence.is_summed()
+        return entry.evidence.is_summed() or _is_in_upgrade_grace(ledger)
     if isinstance(entry, entries.Certify) and entry.draw_position != draw.log_position:
         return False
     return is_of_current_rules(ledger, entry)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from venire.ledger.schema import Tables, VoidRow
 from venire.protocol import limits
-from venire.protocol.entries import Bind
+from venire.protocol.entries import Accept, Bind
 from venire.protocol.requests import TENANT_TAG_SIZE_BYTES, compute_tenant_tag
 
 
@@ -36,8 +36,10 @@ class Voids:
         while rows and next(iter(rows.values())).time_ms + limits.VOID_LIFETIME_MS < time_ms:
             self._drop_oldest_row()
 
-    def can_bind(self, entry: Bind) -> bool:
-        """Return whether every void that may cover one of the requests is still known."""
+    def can_bind(self, entry: Accept) -> bool:
+        """Return whether every void that may cover one of the requests can be applied."""
+        if not isinstance(entry, Bind):
+            return not self._rows
         return min(entry.admitted_positions) >= self._tables.get_version_4_state().void_horizon
 
     def find_voided_mask(self, entry: Bind) -> int:

@@ -17,6 +17,7 @@ from venire.log.config import LogMemberConfig
 from venire.log.erasure import erase_periodically
 from venire.log.fanout import Fanout
 from venire.log.quota import GatewayQuota
+from venire.log.settlements import SettlementWindow
 from venire.log.signer_reports import SignerReports
 from venire.log.writers import collect_writers
 from venire.runtime import BackgroundTasks, run_together, sleep_aligned
@@ -60,6 +61,7 @@ class LogServer:
         self.reads = SignerReports(config.signer_count)
         self._trim_votes = SignerReports(config.signer_count)
         self._trimmed_position = 0
+        self._settlements = SettlementWindow(backend.read_end_position)
         self._quotas: dict[ClientAccess, GatewayQuota] = {}
         self._call_counts: Counter[ClientAccess] = Counter()
         self.connections: set[_ClientConnection] = set()
@@ -75,6 +77,7 @@ class LogServer:
                 listener.serve_sockets(sockets),
                 self.tasks.run(),
                 self.fanout.run(),
+                self._settlements.run(),
                 self._send_heartbeats(),
                 erase_periodically(config, self._backend),
                 collect_writers(self._backend),
@@ -116,9 +119,10 @@ class LogServer:
             self._quotas[client] = GatewayQuota(
                 self._config, self.reads, lambda: self.fanout.delivered_position
             )
-        write = partial(self._backend.write_records, client.get_write_id(append), append.records)
+        records = list(map(self._settlements.invalidate_if_late, append.records))
+        write = partial(self._backend.write_records, client.get_write_id(append), records)
         quota = self._quotas.get(client)
-        await (quota.admit_write(append.records, write) if quota else write())
+        await (quota.admit_write(records, write) if quota else write())
 
     async def _trim_records(self, through_position: int) -> None:
         if through_position > self._trimmed_position and (

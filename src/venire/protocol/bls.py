@@ -26,9 +26,6 @@ UncompressedSignature: TypeAlias = Annotated[bytes, Meta(min_length=96, max_leng
 # The keys that all signed one message, the message, and the sum of their signatures.
 Statement: TypeAlias = tuple[Sequence[bytes], bytes, bytes]
 
-# The neutral element of a sum of signatures.
-ZERO_SIGNATURE: Final = b"\xc0" + bytes(47)
-
 _GENERATOR: Final = BlstP2Element.uncompress(G2Point().to_compressed_bytes())
 _G1_INFINITY: Final = BlstP1Element()
 _G2_INFINITY: Final = BlstP2Element()
@@ -216,6 +213,15 @@ def aggregate_signatures(uncompressed_signatures: Iterable[bytes]) -> bytes:
     """Return the compressed sum, which is unverified."""
     try:
         points = map(G1Point.from_xy_bytes_unchecked_be, uncompressed_signatures)
+        return sum(points, G1Point.identity()).to_compressed_bytes()
+    except ValueError as error:
+        raise InvalidPointError(f"signature is not on the curve: {error}") from error
+
+
+def sum_signatures(signatures: Iterable[bytes]) -> bytes:
+    """Return the sum of compressed `signatures`, which is unverified."""
+    try:
+        points = map(G1Point.from_compressed_bytes_unchecked, signatures)
         return sum(points, G1Point.identity()).to_compressed_bytes()
     except ValueError as error:
         raise InvalidPointError(f"signature is not on the curve: {error}") from error

@@ -75,11 +75,6 @@ def compute_commitment(
     return hash_fields("commitment", nonce, model_id, *roots, *worker_signatures, *extension)
 
 
-def sum_signatures(signatures: Sequence[bytes]) -> bytes:
-    """Raise InvalidPointError if one is not on the curve. The sum is unverified."""
-    return bls.combine_signatures((signature, 1) for signature in signatures)
-
-
 def compute_commitment_leaf(commitment: bytes) -> bytes:
     """Hash `commitment` again, or a gateway could commit to a whole subtree in one entry."""
     return hash_fields("committed", commitment)
@@ -208,7 +203,7 @@ def resolve_workers(
 
 def _pad_signatures(signatures: tuple[bytes, ...], statement_count: int) -> tuple[bytes, ...]:
     """The first statement gets a sum, so the statements then verify only together."""
-    return signatures + (bls.ZERO_SIGNATURE,) * (statement_count - len(signatures))
+    return signatures + (bls.sum_signatures(()),) * (statement_count - len(signatures))
 
 
 def _resolve_signers(

@@ -56,6 +56,8 @@ class Status(Message, frozen=True, kw_only=True):
     api_port: Uint = 0
     # Gateways only, and always true. Without it, a gateway of 0.4.0 sends no `FindUnboundKeys`.
     supports_queries: bool = False
+    # Gateways only. No void through this round erases a request that it admits from now on.
+    gateway_round: Uint = 0
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from venire.errors import VenireError
 from venire.protocol.encoding import HASH_SIZE_BYTES, encode_tag
+from venire.protocol.entries import Accept, Bind
 from venire.protocol.limits import MAX_INPUT_SIZE_BYTES
 from venire.protocol.payloads import (
     ItemizedPayload,
@@ -132,6 +133,10 @@ class Keyring:
         """Return the name of a shared record, which is equal in every generation."""
         return hmac.digest(self._keys[0].record, label, "sha256")
 
+    def derive_tenant_key(self, tenant_id: bytes) -> bytes:
+        """Return the key that tags a tenant's requests, and that its erasure voids."""
+        return self.derive_record_key(b"tenant-key/" + tenant_id)
+
     def encrypt_record(self, plaintext: bytes) -> bytes:
         key_prefix, cipher = self._generate_cipher()
         return key_prefix + cipher.encrypt(_FIRST_NONCE, plaintext, b"record")
@@ -149,16 +154,16 @@ class Keyring:
         billing_month: str | None = None,
     ) -> bytes:
         """Return the payload of an `Accept`. `tenant_ids` is empty if the tenants are unknown."""
-        masks = dict.fromkeys(tenant_ids, 0)
-        for index, tenant_id in enumerate(tenant_ids):
-            masks[tenant_id] |= 1 << index
-        fields = {key: encode_mask(mask) for key, mask in masks.items()}
-        if billing_month:
-            fields[_BILLING_KEY] = msgspec.msgpack.encode((billing_month, list(map(len, texts))))
-        tenants = msgspec.msgpack.encode(fields)
+        tenants = _encode_tenants(tenant_ids, texts, billing_month)
         key_prefix, cipher = self._generate_cipher()
         preamble = key_prefix + cipher.encrypt(_FIRST_NONCE, tenants, None)
         return _encrypt_each_item(cipher, preamble, list(map(compress_item, texts)))
+
+    def encrypt_billing(
+        self, tenant_ids: Sequence[bytes], texts: Sequence[bytes], month: str
+    ) -> bytes:
+        """Return the `billing` of a `Bind`, whose payload has no `billing_month`."""
+        return self.encrypt_record(_encode_tenants(tenant_ids, texts, month))
 
     def encrypt_outputs(
         self,
@@ -188,10 +193,13 @@ class Keyring:
         }
         return OpenedInputs(masks, lambda index: _decrypt_item(cipher, itemized, index))
 
-    def read_billing(self, payload: bytes, request_count: int) -> Billing:
-        """Raise UnreadablePayloadError also if the `Accept`'s payload has no `billing_month`."""
+    def read_billing(self, entry: Accept, payload: bytes) -> Billing:
+        """Raise UnreadablePayloadError also without a billing month. A `Bind` needs no payload."""
+        request_count = len(entry.request_keys)
         with _TRANSLATED_ERRORS:
-            if itemized := decode_itemized_payload(payload):
+            if isinstance(entry, Bind):
+                plaintext = self.decrypt_record(entry.billing)
+            elif itemized := decode_itemized_payload(payload):
                 _, plaintext = self._decrypt_preamble(itemized)
             else:
                 plaintext = self.decrypt_items(payload)[request_count]
@@ -260,6 +268,18 @@ class _TranslatedErrors(ContextDecorator):
 
 
 _TRANSLATED_ERRORS: Final = _TranslatedErrors()
+
+
+def _encode_tenants(
+    tenant_ids: Sequence[bytes], texts: Sequence[bytes], billing_month: str | None
+) -> bytes:
+    masks = dict.fromkeys(tenant_ids, 0)
+    for index, tenant_id in enumerate(tenant_ids):
+        masks[tenant_id] |= 1 << index
+    fields = {key: encode_mask(mask) for key, mask in masks.items()}
+    if billing_month:
+        fields[_BILLING_KEY] = msgspec.msgpack.encode((billing_month, list(map(len, texts))))
+    return msgspec.msgpack.encode(fields)
 
 
 def _compute_output_leaves(

@@ -24,6 +24,7 @@ from venire.protocol.entries import (
     ErasureTarget,
     Reseal,
     Settle,
+    Void,
     encode_record,
     hash_payload,
 )
@@ -85,28 +86,37 @@ class Eraser:
         # The task that erases the next group of single requests, and their masks by position.
         self._group: asyncio.Task[None] | None = None
         self._group_masks: defaultdict[int, int] = defaultdict(int)
-        # Likewise for the next group of tombstones.
-        self._tombstone_group: asyncio.Task[None] | None = None
-        self._tombstone_keys: list[bytes] = []
+        # Likewise for the next group of unbound keys.
+        self._unbound_group: asyncio.Task[None] | None = None
+        self._unbound_keys: list[bytes] = []
 
-    async def append_tombstone(self, request_key: bytes) -> None:
-        """Return once a signed round binds `request_key`, to a tombstone or an earlier request."""
-        if self._tombstone_group is None:
-            self._tombstone_group = asyncio.create_task(self._append_tombstone_group())
-        self._tombstone_keys.append(request_key)
-        await asyncio.shield(self._tombstone_group)
-        if self._ledger.requests.get_state(request_key) is None:  # The entry was invalid.
-            raise UnavailableError("the log did not confirm the erasure")
+    async def cover_unbound_key(self, request_key: bytes) -> None:
+        """Return once no request with `request_key` that is admitted but unbound can be stored.
 
-    async def _append_tombstone_group(self) -> None:
+        From version 4, a void erases it when it lands. Before, a tombstone binds the key.
+        """
+        if self._unbound_group is None:
+            self._unbound_group = asyncio.create_task(self._cover_unbound_group())
+        self._unbound_keys.append(request_key)
+        await asyncio.shield(self._unbound_group)
+
+    async def _cover_unbound_group(self) -> None:
         await asyncio.sleep(_GROUP_DELAY_S)
-        keys, self._tombstone_keys, self._tombstone_group = self._tombstone_keys, [], None
+        keys, self._unbound_keys, self._unbound_group = self._unbound_keys, [], None
+        chunks, name = split_chunks(keys, MAX_BATCH_SIZE), self._follower.name
+        if self._ledger.header.rules_version < 4:
+            await self._append_entries(
+                [build_tombstones(chunk, self._keyring, gateway=name) for chunk in chunks]
+            )
+            if not all(map(self._ledger.requests.get_state, keys)):  # An entry was invalid.
+                raise UnavailableError("the log did not confirm the erasure")
+            return
+        nonce = self._keyring.generate_bytes(HASH_SIZE_BYTES)
         await self._append_entries(
-            [
-                build_tombstones(chunk, self._keyring, gateway=self._follower.name)
-                for chunk in split_chunks(keys, MAX_BATCH_SIZE)
-            ]
+            [(Void(gateway=name, nonce=nonce, request_keys=tuple(chunk)), b"") for chunk in chunks]
         )
+        # Otherwise the void could erase a request that is submitted after the response.
+        await self._follower.wait_for_gateways(self._follower.signed_header.round)
 
     async def erase_request(self, request_key: bytes) -> None:
         """Return once a signed round has erased the request, and no gateway can still serve it."""

@@ -4,8 +4,7 @@ from bisect import bisect_right
 from collections import deque
 from typing import Final
 
-from venire.clock import MAX_ROUND_TIME_LAG_MS
-from venire.feed.lease import read_boot_time_ms
+from venire.clock import MAX_ROUND_TIME_LAG_MS, read_boot_time_ms
 
 # About an hour, at one reading per second of log time.
 _MAX_READING_COUNT: Final = 3_700

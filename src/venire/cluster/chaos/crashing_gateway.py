@@ -19,11 +19,21 @@ from venire.gateway.config import GatewayConfig
 from venire.gateway.source.calls import RemoteCalls
 from venire.gateway.source.rounds import RemoteStore
 from venire.gateway_launcher import run_gateway
-from venire.protocol.entries import Accept, Commit, Entry, Settle
+from venire.protocol.entries import Accept, Bind, Certify, Commit, Entry, Settle
 
 STEPS: Final = ("accept", "execute", "commit", "draw", "check", "settle", "answer")
-_STEPS_BEFORE_APPEND: Final[dict[type, str]] = {Commit: "execute", Settle: "check"}
-_STEPS_AFTER_APPEND: Final[dict[type, str]] = {Accept: "accept", Commit: "commit", Settle: "settle"}
+_STEPS_BEFORE_APPEND: Final[dict[type, str]] = {
+    Commit: "execute",
+    Settle: "check",
+    Certify: "check",
+}
+_STEPS_AFTER_APPEND: Final[dict[type, str]] = {
+    Accept: "accept",
+    Bind: "accept",
+    Commit: "commit",
+    Settle: "settle",
+    Certify: "settle",
+}
 # For the HTTP handler to write its response.
 _RESPONSE_DELAY_S: Final = 0.05
 

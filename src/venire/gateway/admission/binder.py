@@ -2,16 +2,19 @@
 
 import asyncio
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC, datetime
+from functools import partial
 from typing import Final
 
+from venire.clock import read_boot_time_ms
 from venire.feed.interface import Store
-from venire.feed.lease import LEASE_WAIT_S, read_boot_time_ms
+from venire.feed.lease import LEASE_WAIT_S
 from venire.gateway.executor.request import Request
-from venire.protocol.entries import Accept, hash_payload
+from venire.protocol.entries import Accept, Bind, hash_payload
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
+from venire.protocol.requests import compute_tenant_tag
 from venire.runtime import BackgroundTasks
 from venire.tenancy.keyring import Keyring
 
@@ -27,20 +30,38 @@ def build_accept(
     *,
     gateway: str,
     billing_month: str | None = None,
+    rules_version: int = 3,
 ) -> tuple[Accept, bytes]:
     """Return the entry that binds `requests`, which have one model, and its payload."""
+    tenant_ids = [request.tenant_id for request in requests]
+    texts = [request.text for request in requests]
     payload = keyring.encrypt_inputs(
-        [request.tenant_id for request in requests],
-        [request.text for request in requests],
-        billing_month=billing_month,
+        tenant_ids, texts, billing_month=billing_month if rules_version < 4 else None
     )
-    entry = Accept(
+    payload_hash = hash_payload(payload)
+    create_entry: Callable[..., Accept] = Accept
+    if rules_version >= 4:
+        tags = {
+            tenant_id: compute_tenant_tag(
+                tenant_key=keyring.derive_tenant_key(tenant_id), payload_hash=payload_hash
+            )
+            for tenant_id in set(tenant_ids)
+        }
+        create_entry = partial(
+            Bind,
+            admitted_positions=tuple([request.admitted_position for request in requests]),
+            tenant_tags=b"".join(map(tags.__getitem__, tenant_ids)),
+            billing=keyring.encrypt_billing(tenant_ids, texts, billing_month)
+            if billing_month
+            else b"",
+        )
+    entry = create_entry(
         gateway=gateway,
         model_id=requests[0].model_id,
         request_keys=tuple([request.key for request in requests]),
         input_commitments=tuple([request.input_commitment for request in requests]),
         deadlines_ms=tuple([request.deadline_ms for request in requests]),
-        payload_hash=hash_payload(payload),
+        payload_hash=payload_hash,
         items_hash=hash_items(payload),
     )
     return entry, payload
@@ -123,6 +144,7 @@ class RequestBinder:
             self._keyring,
             gateway=self._store.name,
             billing_month=f"{log_time:%Y-%m}",
+            rules_version=self._store.get_epoch().policy.rules_version,
         )
         is_durable = await self._store.append_entry(entry, payload)
         # A write outlives an append that has timed out.

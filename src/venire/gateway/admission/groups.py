@@ -12,6 +12,7 @@ class Group:
 
     __slots__ = (
         "admitted_count",
+        "admitted_position",
         "arrival_log_time_ms",
         "caller",
         "expiry_timer",
@@ -24,8 +25,9 @@ class Group:
         "unappended_keys",
     )
 
-    def __init__(self, caller: Caller, submit: Submit) -> None:
+    def __init__(self, caller: Caller, submit: Submit, *, admitted_position: int) -> None:
         self.caller = caller
+        self.admitted_position = admitted_position  # As in `Request`.
         self.options = options = submit.options
         # Whether the executor treats its requests as bulk work.
         self.is_bulk = options.is_bulk or (

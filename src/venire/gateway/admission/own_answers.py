@@ -11,12 +11,16 @@ from contextlib import suppress
 from typing import Final, NamedTuple
 
 import msgspec
+from msgspec.structs import asdict
 
 from venire.feed.calls import Answer, Caller, Cancel, CertifiedOutput, OutcomeProof, Read
 from venire.feed.interface import Reads, RoundUpdate, Store
 from venire.feed.proofs import build_batch_proof
 from venire.gateway.executor.request import Request
-from venire.protocol.entries import Commit, Entry, Settle
+from venire.ledger.ledger import SettledLeaf
+from venire.protocol.certificate import Inclusion
+from venire.protocol.entries import Commit, Entry, Evict, EvictProven, Settle
+from venire.protocol.evidence import Evidence
 from venire.protocol.header import SignedHeader
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.payloads import encode_mask
@@ -34,8 +38,17 @@ class _Submission(NamedTuple):
     request: Request
 
 
+class _Settlement(NamedTuple):
+    evidence: Evidence
+    certified: bytes
+    outcome: Inclusion
+
+
 class OwnAnswers:
-    """Implements `Reads` in front of the store's, and `EntryLog` for the driver."""
+    """Implements `Reads` in front of the store's, and `EntryLog` for the driver.
+
+    From version 4, it adds the proof of the settlement to each of the driver's evictions.
+    """
 
     def __init__(self, store: Store, reads: Reads, keyring: Keyring) -> None:
         self._store = store
@@ -47,6 +60,8 @@ class OwnAnswers:
         # By payload hash: each own `Settle` that no round has shown yet, with its payload.
         self._settles: OrderedDict[bytes, tuple[Settle, bytes]] = OrderedDict()
         self._settling_keys: set[bytes] = set()  # Their request keys.
+        # By the log position of each recent own settlement of version 4.
+        self._settlements: OrderedDict[int, _Settlement] = OrderedDict()
 
     def is_bound(self, request_key: bytes) -> bool:
         return self._reads.is_bound(request_key)
@@ -84,6 +99,10 @@ class OwnAnswers:
                 self._pop_payload(next(iter(self._settles)))
             self._settles[entry.payload_hash] = entry, payload
             self._settling_keys.update(entry.request_keys)
+        elif isinstance(entry, Evict) and self._store.get_epoch().policy.rules_version >= 4:
+            if (settlement := self._settlements.get(entry.settle_position)) is None:
+                return False  # The batch has certified nothing, or precedes version 4.
+            entry = EvictProven(**asdict(entry), **settlement._asdict())
         return await self._store.append_entry(entry, payload)
 
     def handle_round(self, update: RoundUpdate) -> None:
@@ -96,11 +115,23 @@ class OwnAnswers:
             elif isinstance(entry, Settle) and entry.payload_hash in self._settles:
                 payload = self._pop_payload(entry.payload_hash)
                 draw = self._draws.pop(entry.evidence.compute_commitment(), None)
+                if leaf := update.completed.settled_leaves.get(logged.position):
+                    self._add_settlement(logged.position, entry, leaf, update)
                 if draw and (tree := self._store.read_unerased_outcomes(update, [logged])):
                     with suppress(UnreadablePayloadError):
                         self._answer_batch(entry, payload, draw, update, tree)
         if self._submissions:
             self.release_reads(update.completed.finished_keys if update.is_single_round else None)
+
+    def _add_settlement(
+        self, position: int, entry: Settle, leaf: SettledLeaf, update: RoundUpdate
+    ) -> None:
+        outcome = Inclusion(
+            update.completed.header, update.signature, leaf.outcome_index, leaf.path
+        )
+        self._settlements[position] = _Settlement(entry.evidence, leaf.certified, outcome)
+        if len(self._settlements) > _MAX_DRAW_COUNT:
+            self._settlements.popitem(last=False)
 
     def _pop_payload(self, payload_hash: bytes) -> bytes:
         entry, payload = self._settles.pop(payload_hash)

@@ -65,7 +65,9 @@ class RequestService:
 
     def handle_call(self, caller: Caller, call: Submit | Read | Cancel) -> None:
         if isinstance(call, Submit):
-            self._add_group(Group(caller, call))
+            self._add_group(
+                Group(caller, call, admitted_position=self._store.lease.applied_position)
+            )
         elif isinstance(call, Cancel):
             self._cancel_call(caller, call)
         elif group := self._groups.get((caller, call.call_id)):
@@ -160,6 +162,7 @@ class RequestService:
             deadline_ms=group.arrival_log_time_ms + options.timeout_ms,
             is_bulk=group.is_bulk,
         )
+        request.admitted_position = group.admitted_position
         self._unappended.add_request(group, read, request)
 
     def _start_retry(self, group: Group, read: Read, *, has_new_keys: bool) -> None:

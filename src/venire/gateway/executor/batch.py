@@ -6,7 +6,9 @@ failure, the executor queues its requests anew.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import pairwise
 from typing import Any, Final, NamedTuple
 
@@ -20,12 +22,13 @@ from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord
 from venire.gateway.executor.pipeline import Pipeline, SpanClaim
 from venire.gateway.executor.scheduler import BatchPlan, Scheduler
 from venire.gateway.executor.workers import WorkerPool
-from venire.protocol.bls import find_invalid_statements
+from venire.protocol.bls import find_invalid_statements, sum_signatures
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.eligibility import EligibleSet
 from venire.protocol.encoding import HASH_SIZE_BYTES
-from venire.protocol.entries import Evict, Settle, build_commit, hash_payload
+from venire.protocol.entries import Certify, Evict, Settle, build_commit, hash_payload
 from venire.protocol.epochs import Epoch
+from venire.protocol.errors import InvalidPointError
 from venire.protocol.evidence import Draw, Evidence, Execution, build_execution, compute_commitment
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SEGMENT_COUNT
@@ -58,6 +61,7 @@ class _Commit:
     commit_time_ms: float
     are_claims_verified: bool = False
     randomness: bytes = b""
+    draw_position: int = 0
     worker_indices: tuple[int, ...] = ()
     draw_time_ms: float = 0.0
     checks: list[Check] = field(default_factory=list)
@@ -322,6 +326,7 @@ class Batch:
             return self.advance(epoch, now_ms)
         commit.worker_indices = tuple(epoch.indices[key] for key in worker_keys)
         commit.randomness = draw_round.signature
+        commit.draw_position = draw_round.header.log_position
         commit.draw_time_ms = self._progress_time_ms = now_ms
         eligible = EligibleSet(epoch, draw_round.header, commit.excluded)
         draw = Draw(commit.commitment, draw_round.signature)
@@ -479,6 +484,10 @@ class Batch:
         segments = [(claim.worker, *item) for claim in claims for item in claim.iterate_segments()]
         roots = (claims[0].execution.input_root, *(item.output_root for _, item, _ in segments))
         signatures = tuple([signature for _, _, signature in segments])
+        if epoch.policy.rules_version >= 4:
+            # If one is no point, the job below ends this commit.
+            with suppress(InvalidPointError):
+                signatures = (sum_signatures(signatures),)
         nonce = identity.keyring.generate_bytes(HASH_SIZE_BYTES)
         excluded = self._detector.choose_excluded(
             self.model_id,
@@ -522,6 +531,8 @@ class Batch:
         aggregates = tuple(check.aggregate for check in commit.checks if check.aggregate)
         if not commit.are_claims_verified or not 0 < len(aggregates) == len(commit.checks):
             return []
+        if is_summed := len(commit.worker_signatures) == 1:
+            aggregates = (sum_signatures(aggregates),)
         evidence = Evidence(
             nonce=commit.nonce,
             model_id=self.model_id,
@@ -535,7 +546,8 @@ class Batch:
         outputs = self._pipeline.get_inputs(SEGMENT_COUNT, commit.roots[-1])
         salts = [request.salt for request in self.requests]
         payload = self._identity.keyring.encrypt_outputs(self._request_keys, salts, outputs)
-        entry = Settle(
+        create_entry = partial(Certify, draw_position=commit.draw_position) if is_summed else Settle
+        entry = create_entry(
             evidence=evidence,
             randomness=commit.randomness,
             request_keys=self._request_keys,

@@ -32,6 +32,8 @@ class Request:
     model_id: bytes
     deadline_ms: int  # In log time.
     tenant_id: bytes = b""
+    # The log position of the gateway's latest header at the admission. A later void erases it.
+    admitted_position: int = 0
     is_bulk: bool = False
     # A bulk item that can be shed. It follows those of its call that are bound on arrival.
     is_behind_backlog: bool = False

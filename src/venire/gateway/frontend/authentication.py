@@ -7,7 +7,8 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import Final, NamedTuple
 
-from venire.feed.lease import NO_LEASE_DETAIL, read_boot_time_ms
+from venire.clock import read_boot_time_ms
+from venire.feed.lease import NO_LEASE_DETAIL
 from venire.gateway.frontend.problems import HttpError
 from venire.tenancy.tenants import Tenant, hash_api_key
 

@@ -196,6 +196,7 @@ class RemoteStore:
                     supports_queries=True,
                     served_model_ids=self.served_model_ids,
                     is_congested=self.is_congested,
+                    gateway_round=self.lease.applied_round,
                 )
             )
             source, now_s = sources.selected, self._loop.time()
@@ -264,7 +265,12 @@ class RemoteStore:
             elif logged.entry == self._awaited_commit:
                 self._clear_awaited_commit()
         completed = CompletedRound(
-            header, message.entries, message.commitments, bound_keys, finished_keys
+            header,
+            message.entries,
+            message.commitments,
+            bound_keys,
+            finished_keys,
+            message.settled_leaves,
         )
         return RoundUpdate(
             completed, message.signed_header.signature, self._epoch, not message.follows_gap
