@@ -1,6 +1,7 @@
 """Plants three kinds of fault: altered files, corrupt signers and defects of the ledger."""
 
 from concurrent.futures import ThreadPoolExecutor
+from typing import get_args
 from unittest.mock import patch
 
 import msgspec
@@ -16,7 +17,7 @@ from tests.support.network import InMemoryNetwork
 from venire.analysis.audit import replay
 from venire.analysis.audit.errors import AuditError
 from venire.ledger import ledger as ledger_module
-from venire.ledger import validation
+from venire.ledger import outcomes, validation
 from venire.ledger.invites import InviteRegistry
 from venire.ledger.membership import Membership
 from venire.ledger.requests import RequestRegistry
@@ -69,6 +70,43 @@ def test_history_across_an_upgrade_passes_complete_redacted_and_mixed():
     report = audit_log(log, first_redacted_round=ledger.header.round - 20)
     assert ledger.header.round - 22 <= report.last_complete_round < ledger.header.round
     assert report.unauthenticated_round_count == 0
+
+
+@pytest.mark.parametrize(
+    "options", [{"rules_version": 4}, {"rules_version": 3, "upgrade_cycle": 1}]
+)
+def test_history_of_version_4_passes_complete_and_redacted(options):
+    log = generate_log(1, cycle_count=4, upgraded_version=4, **options)
+    for nonce in (b"a" * 32, b"b" * 32):
+        log.append_record(entries.encode_record(entries.Sync(nonce)), is_deferred=True)
+    report, ledger = audit_log(log), log.ledger
+    assert (report.last_header, report.counters) == (ledger.header, ledger.counters)
+    valid_types = {type(item.entry) for _, item in ledger.tables.entries.scan() if item.is_valid}
+    assert valid_types >= set(get_args(entries.Version4Entry))
+    report = audit_log(log, first_redacted_round=1)
+    assert report.counters.eviction_count == ledger.counters.eviction_count
+
+
+@pytest.mark.parametrize("first_redacted_round", [1, 2**53], ids=["redacted", "complete"])
+def test_corrupt_signers_verdict_on_a_wrong_sum_is_caught(first_redacted_round):
+    log = signed_log.create_log(rules_version=4)
+    batch = ManualBatch(log)
+    assert batch.accept() and batch.commit()
+    entry = batch.build_settle()
+    evidence = replace(entry.evidence, aggregates=entry.evidence.worker_signatures)
+    log.apply_entry(replace(entry, evidence=evidence), batch.payload)
+    with pytest.raises(AuditError, match=r"signatures .* is_valid=True"):
+        audit_log(log, first_redacted_round=first_redacted_round)
+
+
+def test_settled_leaf_with_a_bit_that_no_binding_justifies_is_caught():
+    log = signed_log.create_log(rules_version=4)
+    assert ManualBatch(log, "a").accept()
+    batch = ManualBatch(log, "ab")
+    with patch.object(outcomes, "encode_mask", lambda mask: b"\x03"):
+        assert batch.commit() and batch.settle()
+        with pytest.raises(AuditError, match="neither a settlement"):
+            audit_log(log)
 
 
 def test_redacted_log_holds_no_request_key_and_is_still_authenticated():

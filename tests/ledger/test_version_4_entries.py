@@ -252,6 +252,19 @@ def test_earlier_accept_cannot_pass_a_void():
     log.assert_rejected(batch.build_accept(), batch.payload)
 
 
+@pytest.mark.parametrize(("rules_version", "expected_count"), [(3, 3), (4, 1)])
+def test_entries_of_one_write_share_a_round_from_version_4(rules_version, expected_count):
+    log = create_log(rules_version=rules_version)
+    first = log.cut_round()
+    for index in range(3):
+        record = encode_record(log.build_commit(bytes([index]) * 32))
+        assert log.append_record(record, is_deferred=True)
+    assert not log.append_record(b"invalid")
+    assert log.ledger.header.round == first.round + expected_count
+    stored = log.ledger.tables.entries[first.log_position + 1]
+    assert stored.is_deferred == (rules_version == 4)
+
+
 def test_pruning_names_a_position_and_keeps_that_of_earlier_rules():
     log = create_log(rules_version=3)
     first = log.cut_round()

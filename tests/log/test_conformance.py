@@ -39,6 +39,13 @@ async def test_appends_that_begin_together_keep_their_order_across_writes(cluste
     assert [record.data[0] for record in await read_records(cluster.log)] == list(range(12))
 
 
+async def test_last_record_of_a_write_is_never_deferred(cluster, backend):
+    await asyncio.gather(*map(cluster.log.append, [b"a", b"b", b"c"]))
+    records = await read_records(cluster.log)
+    assert [record.is_deferred for record in records] == [backend == "etcd"] * 2 + [False]
+    assert await read_records(cluster.log, records[0].position) == records[1:]
+
+
 async def test_records_of_every_size_are_delivered_in_order(cluster):
     log = cluster.log
     assert await log.get_end_position() == 0

@@ -4,6 +4,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from tests.gateway.test_tenant_directory import start_network
 from tests.simulation.checks import ShareMonitor
 from tests.simulation.storage import LOG_NAME, DiskStore
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
@@ -43,6 +44,16 @@ def test_signer_with_an_empty_disk_signs_only_after_it_is_current(cluster, peer_
     assert shares == []
     cluster.loop.unblock_links(links)
     assert cluster.loop.run_until(lambda: shares, timeout_s=5)
+
+
+def test_signer_stops_at_a_record_of_an_older_log_member_under_version_4():
+    with start_network(4) as (cluster, _):
+        cluster.log.append_record(encode_record(Sync(bytes(32))))
+        cluster.log.records[-1] = record = replace(cluster.log.records[-1], is_deferred=None)
+        cluster.loop.run_for(1)
+        assert ["at every log member" in error for error in cluster.loop.errors] == [True] * 5
+        assert cluster.read_header().log_position < record.position
+        cluster.loop.errors.clear()
 
 
 def test_three_signers_alone_sign_a_backlog_longer_than_the_signature_lag(cluster):

@@ -172,7 +172,9 @@ def check_agreement(cluster, history):
     ledger = Ledger(cluster.keys.genesis, store)
     for record in cluster.log.records:
         entry, payload = decode_record(record.data)
-        logged = LoggedEntry(record.position, entry, is_valid_entry(ledger, entry))
+        logged = LoggedEntry(
+            record.position, entry, is_valid_entry(ledger, entry), record.is_deferred
+        )
         if ledger.apply_entry(logged, payload):
             signature = bls.sign_message(cluster.keys.beacon_secret, ledger.header.compute_hash())
             ledger.tables.write_signature(ledger.header.round, signature, with_round=True)

@@ -99,7 +99,9 @@ class LogService:
 
     def append_record(self, data):
         gap = self.random.choice((1, 1, 1, 2, 5))
-        self.records.append(LogRecord(self.get_end_position() + gap, data))
+        # The next record ends the write, whenever it comes.
+        is_deferred = self.fault_probability > 0 and gap > 1
+        self.records.append(LogRecord(self.get_end_position() + gap, data, is_deferred))
         waiters, self.waiters = self.waiters, []
         for waiter in waiters:
             if not waiter.done():

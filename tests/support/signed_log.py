@@ -27,16 +27,16 @@ class SignedLog:
         self.set_time(START_TIME_MS)
         self.nodes = self.add_nodes(node_count)
 
-    def append_record(self, data):
+    def append_record(self, data, *, is_deferred=False):
         """Return the verdict on the record."""
         self.records.append(data)
         entry, payload = decode_record(data)
         is_valid = is_valid_entry(self.ledger, entry)
-        self.apply_entry(entry, payload, is_valid=is_valid)
+        self.apply_entry(entry, payload, is_valid=is_valid, is_deferred=is_deferred)
         return is_valid
 
-    def apply_entry(self, entry, payload=b"", *, is_valid=True):
-        logged = LoggedEntry(self.ledger.position + 1, entry, is_valid)
+    def apply_entry(self, entry, payload=b"", *, is_valid=True, is_deferred=False):
+        logged = LoggedEntry(self.ledger.position + 1, entry, is_valid, is_deferred)
         if completed := self.ledger.apply_entry(logged, payload):
             header = completed.header
             signature = bls.sign_message(self.keys.beacon_secret, header.compute_hash())

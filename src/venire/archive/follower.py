@@ -311,7 +311,8 @@ class Follower(Replica):
                 continue
             is_valid = record.position not in proposal.invalid_positions
             entry, payload = decode_record(record.data, is_known_valid=is_valid)
-            entries.append((LoggedEntry(record.position, entry, is_valid), payload))
+            logged = LoggedEntry(record.position, entry, is_valid, bool(record.is_deferred))
+            entries.append((logged, payload))
         return entries
 
     def _handle_new_round(self, completed: CompletedRound) -> None:

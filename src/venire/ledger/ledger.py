@@ -217,6 +217,8 @@ class Ledger:
         entry = entries.restrict_entry(logged.entry, self.header.rules_version, payload)
         if entry is not logged.entry:
             logged = LoggedEntry(logged.position, entry, is_valid=False)
+        elif logged.is_deferred and self.header.rules_version < 4:
+            logged = LoggedEntry(logged.position, entry, logged.is_valid)
         self.position = logged.position
         self._log_hash = logged.extend_log_hash(self._log_hash, self.header.rules_version)
         self._entries.append(logged)
@@ -227,7 +229,7 @@ class Ledger:
             self._apply_valid_entry(logged.entry)
             self._apply_request_rules(logged.entry, previous_time_ms, bound_mask)
         if (
-            (self._is_round_requested and self.counters.round_tokens > 0)
+            (self._is_round_requested and self.counters.round_tokens > 0 and not logged.is_deferred)
             or len(self._entries) >= MAX_ROUND_ENTRY_COUNT
             # All entries of a round follow the rules of the previous header.
             or self.membership.epoch.policy.rules_version != self.header.rules_version

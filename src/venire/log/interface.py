@@ -17,6 +17,9 @@ class LogRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     position: int
     data: bytes
+    # Whether a later record belongs to the same write, equally for every subscriber. A back end may
+    # always give False. Only a member of release 0.4.0 gives None.
+    is_deferred: bool | None = None
 
 
 class LogError(VenireError):

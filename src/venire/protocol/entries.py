@@ -347,12 +347,14 @@ class Redacted(Record, frozen=True, tag="redacted"):
 RedactedEntry: TypeAlias = RedactedAccept | RedactedSettle | Redacted
 
 
-class PublicEntry(Record, frozen=True):
+class PublicEntry(Record, frozen=True, omit_defaults=True):
     position: Uint
     entry: Entry | RedactedEntry
     # The signers' verdict. The running hash covers it, so that a replica that holds the signed
     # header need not verify the entry again. An invalid entry changes no other state.
     is_valid: bool
+    # From version 4: a later entry is from the same write of the log, and shares the round.
+    is_deferred: bool = False
 
     def extend_log_hash(self, log_hash: bytes, rules_version: int) -> bytes:
         """`rules_version` is that of the previous round's header."""
@@ -399,7 +401,7 @@ def redact_entry(logged: PublicEntry) -> PublicEntry:
             redacted = Redacted("change_tenants", hash_fields("redacted", entry))
         case _:
             return logged
-    return PublicEntry(logged.position, redacted, logged.is_valid)
+    return PublicEntry(logged.position, redacted, logged.is_valid, logged.is_deferred)
 
 
 def _hash_requests(entry: Accept | Settle, deadlines: bytes) -> bytes:

@@ -15,7 +15,7 @@ from venire.files import InvalidFileError
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.validation import SignatureCheck, list_signature_checks
-from venire.log.interface import LogRecord, LogUnavailableError
+from venire.log.interface import LogError, LogRecord, LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.entries import Entry, LoggedEntry, Settle, Tick, decode_record, restrict_entry
 from venire.protocol.header import Header
@@ -46,6 +46,7 @@ class _QueuedEntry(NamedTuple):
     position: int
     entry: Entry
     payload: bytes
+    is_deferred: bool | None
 
 
 class _EncodedShare(NamedTuple):
@@ -120,7 +121,7 @@ class Signer(Replica):
             if record.position > self.ledger.position and not isinstance(entry, Tick):
                 # Earlier entries may still change the checks, but they seldom do.
                 self._start_checks(entry)
-            await self._queue.put(_QueuedEntry(record.position, entry, payload))
+            await self._queue.put(_QueuedEntry(record.position, entry, payload, record.is_deferred))
 
     def _handle_announcement(self, gateway_name: str, entry: Settle) -> None:
         """Verify `entry` while the log writes it. Only the logged entry can use the result."""
@@ -153,10 +154,13 @@ class Signer(Replica):
 
     async def _apply_entries(self) -> None:
         while True:
-            position, entry, payload = await self._queue.get()
+            position, entry, payload, is_deferred = await self._queue.get()
             while position > self.ledger.position and not self._can_cut_round():
                 self._signature_event.clear()
                 await self._signature_event.wait()
+            if is_deferred is None and self.ledger.header.rules_version >= 4:
+                # The signers of an upgraded member would cut other rounds.
+                raise LogError("rules version 4 needs a release after 0.4.0 at every log member")
             is_valid = False
             if position > self.ledger.position:
                 is_valid = await self._validate_entry(entry)
@@ -165,7 +169,7 @@ class Signer(Replica):
                 if logged is None or logged.entry not in (entry, restrict_entry(entry, 2, payload)):
                     raise LogContradictionError(self.ledger.header)
             elif completed := self.ledger.apply_entry(
-                LoggedEntry(position, entry, is_valid), payload
+                LoggedEntry(position, entry, is_valid, bool(is_deferred)), payload
             ):
                 self.ledger.tables.buffer.flush()
                 header, proposals = completed.header, self._cut_proposals

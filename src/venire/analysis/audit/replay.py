@@ -171,7 +171,9 @@ class _Auditor:
         for logged in public_round.entries:
             assert not isinstance(logged.entry, entries.RedactedEntry)
             self._check_verdict(logged)
-            complete = LoggedEntry(logged.position, logged.entry, logged.is_valid)
+            complete = LoggedEntry(
+                logged.position, logged.entry, logged.is_valid, logged.is_deferred
+            )
             if completed := self._ledger.apply_entry(complete, b""):
                 _compare_headers(public_round.header, completed.header)
                 return completed

@@ -111,7 +111,7 @@ class LogStore:
                     position = after_position + 1
                     logger.error("a record fails its checksum", extra={"position": position})
                     raise LogTrimmedError(after_position=after_position, trimmed_position=position)
-                records.append(LogRecord(position, data))
+                records.append(LogRecord(position, data, is_deferred=False))
                 size_bytes += len(data) + RECORD_OVERHEAD_BYTES
                 if size_bytes >= BATCH_SIZE_BYTES:
                     break

@@ -163,6 +163,6 @@ class Subscription:
                 previous_position = max(
                     last_position - MAX_BATCH_RECORD_COUNT, self._buffer.end_position
                 )
-                record = LogRecord(position, data)
+                record = LogRecord(position, data, is_deferred=position < last_position)
                 self._buffer.add_record(record, previous_position=previous_position)
                 self._next_revision = key_value.mod_revision + 1
