@@ -97,6 +97,21 @@ groups:
         annotations:
           summary: "The TLS certificate of {{ $labels.member }} expires in {{ $value | humanizeDuration }}."
 
+      # All replicas grow alike, so their disks fill at about the same time.
+      - alert: VenireDiskFilling
+        expr: min by (job, member) (venire_disk_full_in_seconds) < 14 * 86400
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.member }} will be full in {{ $value | humanizeDuration }}."
+
+      - alert: VenireDiskAlmostFull
+        expr: min by (job, member) (venire_disk_full_in_seconds) < 3 * 86400
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.member }} will be full in {{ $value | humanizeDuration }}."
+
       - alert: VenireScrapeFailing
         expr: up{job=~"venire.*"} == 0
         for: 2m

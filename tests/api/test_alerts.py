@@ -19,6 +19,7 @@ REJECTIONS = 'venire_gateway_rejections_total{status="503"}'
 BUCKET = 'venire_gateway_stage_duration_seconds_bucket{{le="{}",stage="total"}}'
 # promtool's clock starts at 0.
 EXPIRY = 'venire_certificate_expiry_timestamp_seconds{{member="{}"}}'
+DISK = 'venire_disk_full_in_seconds{{member="{}"}}'
 # Each case has the replaced series, as "start+increase per scrape", and the expected alerts.
 CASES = {
     "idle": ({}, []),
@@ -38,6 +39,12 @@ CASES = {
     "certificate with 13 days": (
         {EXPIRY.format("signer-1"): f"{13 * 86_400}+0"},
         ["CertificateExpiring", "CertificateExpiryImminent"],
+    ),
+    "disk with 15 days": ({DISK.format("signer-4"): f"{15 * 86_400}+0"}, []),
+    "disk with 13 days": ({DISK.format("gateway-1"): f"{13 * 86_400}+0"}, ["DiskFilling"]),
+    "disk with 2 days": (
+        {DISK.format("signer-4"): f"{2 * 86_400}+0"},
+        ["DiskFilling", "DiskAlmostFull"],
     ),
     "no gateways": ({"up": "0+0"}, ["NoAnswers", "ScrapeFailing"]),
     "refusals": (REQUESTS | {"venire_refused_total": "0+20"}, ["RequestsRefused"]),

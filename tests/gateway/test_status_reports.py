@@ -21,6 +21,7 @@ from venire.gateway.monitoring.links import derive_dashboard_urls
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.protocol.policy import GatewaySpec
 from venire.replica import processes
+from venire.replica.disk_forecast import MAX_FORECAST_S
 from venire.runtime import cancel_tasks
 from venire.transport.authority import (
     create_authority,
@@ -69,6 +70,7 @@ def parts(gateway, monkeypatch):
     parts.health.find_model_error.return_value = None
     parts.health.find_readiness_error.return_value = None
     parts.store.get_api_ports.return_value = {}
+    parts.store.get_disk_forecasts.return_value = {}
     parts.store.log.get_member_transports.return_value = {}
     parts.store.get_peer_expiry_times.return_value = {}
     parts.authority = create_authority()
@@ -271,3 +273,25 @@ def test_gateways_learn_the_client_ports_of_each_other():
         assert len(expected_ports) == 3
         for process, gateway in cluster.gateways.items():
             assert process.context.run(gateway.store.get_api_ports) == expected_ports
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "expected_text"),
+    [(14 * 86_400, None), (14 * 86_400 - 1, "within 14 days,"), (0, "within 1 day,")],
+)
+def test_filling_disk_is_a_warning(parts, duration_s, expected_text):
+    parts.store.get_disk_forecasts.return_value = {"signer": duration_s}
+    diagnosis = parts.reporter.build_overview(None).diagnosis
+    assert diagnosis.severity == ("warning" if expected_text else "ok")
+    assert all(
+        f"signer: the disk will be full {expected_text}" in item for item in diagnosis.causes
+    )
+
+
+def test_gateways_learn_the_disk_forecasts_of_all_replicas():
+    with start_network(3) as (cluster, _):
+        cluster.archives[cluster.machines["gateway-1"].process].follower.disk_forecast.full_in_s = 7
+        cluster.loop.run_for(1)
+        for process, gateway in cluster.gateways.items():
+            forecasts_s = process.context.run(gateway.store.get_disk_forecasts)
+            assert (forecasts_s["gateway-1"], forecasts_s["signer-0"]) == (7, MAX_FORECAST_S)

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import shutil
 import time
 from contextlib import ExitStack, contextmanager
 from functools import lru_cache, partial
@@ -130,6 +131,7 @@ def simulate_environment(cluster, *, is_real):
                 (random.Random, lambda: CURRENT_PROCESS.get().random),
                 (run_service, lambda main, **options: CURRENT_PROCESS.get().start_service(main)),
                 (tune_garbage_collector, _do_nothing),
+                (shutil.disk_usage, lambda directory: SimpleNamespace(total=2**40, free=2**39)),
                 (fork_child, _fork_child),
                 (ProcessPool, _Pool),
                 (RocksStore, lambda directory: cluster.open_store(CURRENT_PROCESS.get())),

@@ -59,6 +59,7 @@ class FeedServer:
                 supports_lookups=True,
                 erased_round=self._get_erased_round(),
                 api_ports=follower.get_api_ports(),
+                disk_forecasts_s=follower.get_disk_forecasts(),
                 has_hung_child=not (pools.beacon.is_responsive() and pools.general.is_responsive()),
             )
             for connection in self.connections.values():

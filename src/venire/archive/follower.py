@@ -146,6 +146,13 @@ class Follower(Replica):
     def get_peer_transports(self) -> dict[str, asyncio.Transport]:
         return {name: peer.transport for name, (peer, _) in self.peers.get_live_peers().items()}
 
+    def get_disk_forecasts(self) -> dict[str, int]:
+        return {
+            name: status.disk_full_in_s
+            for name, (_, status) in self.peers.get_live_peers().items()
+            if status.disk_full_in_s is not None
+        } | {self.name: self.disk_forecast.full_in_s}
+
     def get_api_ports(self) -> dict[str, int]:
         reports = self._get_gateway_reports().items()
         return {name: report.api_port for name, report in reports} | {self.name: self.api_port}

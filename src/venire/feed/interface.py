@@ -55,6 +55,9 @@ class Store(RecordStore, Protocol):
     def get_peer_expiry_times(self) -> dict[str, int]:
         """Return by name when the certificate of each connected signer and gateway expires."""
 
+    def get_disk_forecasts(self) -> dict[str, int]:
+        """Return by name the seconds until the disk of each live replica is full."""
+
     def get_api_ports(self) -> dict[str, int]:
         """Return by name the client port that each live gateway reports."""
 

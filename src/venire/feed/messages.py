@@ -89,6 +89,7 @@ class LedgerHeartbeat(Message, frozen=True):
     erased_round: Uint | None = None  # As in `GatewayProgress`.
     api_ports: dict[str, Uint] = field(default_factory=dict)
     has_hung_child: bool = False  # One of the archive's verifier processes does not respond.
+    disk_forecasts_s: dict[str, Uint] = field(default_factory=dict)  # As in `Status`, by name.
 
 
 class FeedRound(Message, frozen=True, kw_only=True):

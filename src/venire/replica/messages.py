@@ -58,6 +58,8 @@ class Status(Message, frozen=True, kw_only=True):
     supports_queries: bool = False
     # Gateways only. No void through this round erases a request that it admits from now on.
     gateway_round: Uint = 0
+    # For monitoring only. See `DiskForecast`.
+    disk_full_in_s: Uint | None = None
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

@@ -27,7 +27,8 @@ from venire.protocol.policy import Policy, SignerSpec, decode_genesis
 from venire.protocol.threshold import recover_signatures
 from venire.replica import messages, recovery
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
-from venire.replica.config import ReplicaConfig
+from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.disk_forecast import DiskForecast
 from venire.replica.gaps import fill_payload_gaps
 from venire.replica.maintenance import StoreMaintenance
 from venire.replica.messages import Proposal, Status
@@ -89,6 +90,7 @@ class Replica(ABC):
         self._maintenance = StoreMaintenance(
             self.store, self.ledger, config.data_directory, lambda: self.signed_header
         )
+        self.disk_forecast = DiskForecast(config.data_directory / STORE_DIRECTORY_NAME)
         self._last_round_s = -math.inf
         self._has_caught_up = False
 
@@ -123,6 +125,7 @@ class Replica(ABC):
                 self._follow_beacon(),
                 self._catch_up.run(),
                 self._maintenance.run(),
+                self.disk_forecast.run(self.is_current),
                 self._fill_gaps(),
                 self._delete_quarantined_stores(),
                 preload_roster_keys(
@@ -153,6 +156,7 @@ class Replica(ABC):
             durable_position=self._maintenance.durable_position,
             rules_version=MAX_RULES_VERSION,
             clock_ms=max(int(time.time() * 1000), self.ledger.time_ms),
+            disk_full_in_s=self.disk_forecast.full_in_s,
         )
 
     def is_current(self) -> bool:

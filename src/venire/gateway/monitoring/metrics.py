@@ -60,6 +60,14 @@ class OverviewCollector(Collector):
         for name, time_s in overview.certificate_expiry_times_s.items():
             expiry_times.add_metric([name], time_s)
         yield from (healthy, required, low_margins, members, rejections, expiry_times)
+        disk_forecasts = GaugeMetricFamily(
+            "venire_disk_full_in_seconds",
+            "Time until a replica's disk is full at the last day's rate, or a year if that is less",
+            labels=["member"],
+        )
+        for name, duration_s in overview.disk_forecasts_s.items():
+            disk_forecasts.add_metric([name], duration_s)
+        yield disk_forecasts
 
 
 class StatusCollector(Collector):

@@ -47,6 +47,7 @@ class Overview(Struct, frozen=True, kw_only=True):
     low_margin_roles: list[RoleName]
     dashboard_urls: dict[str, str]  # Those of the other gateways, by name.
     certificate_expiry_times_s: dict[str, int]  # Unix times by process name, or "CA".
+    disk_forecasts_s: dict[str, int]  # By name, the time until a replica's disk is full.
     node_state_counts: dict[str, int]  # Roster members by their state at this gateway.
     reported_node_count: int  # Those of the eligible ones that another gateway has seen fail.
     is_current: bool  # False if `network` is stale.

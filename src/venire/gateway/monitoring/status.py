@@ -23,6 +23,7 @@ from venire.gateway.monitoring.diagnosis import (
     list_low_margin_roles,
     remove_symptoms,
 )
+from venire.gateway.monitoring.disks import describe_filling_disks
 from venire.gateway.monitoring.health import HUNG_CHILD_ERROR, Health
 from venire.gateway.monitoring.latency import (
     RECENT_WINDOW_S,
@@ -100,6 +101,7 @@ class StatusReporter:
                 own_name=self._config.name,
                 is_https=self._config.https is not None,
             ),
+            disk_forecasts_s=self._store.get_disk_forecasts(),
             certificate_expiry_times_s=self._collect_expiry_times(),
             node_state_counts=self._driver.count_members_by_state(),
             reported_node_count=self._count_reported_nodes(),
@@ -243,7 +245,7 @@ class StatusReporter:
             name=self._config.name,
             is_current=self._store.is_current(),
             log_error=self._store.log.latest_error,
-            other_errors=errors,
+            other_errors=errors + describe_filling_disks(self._store.get_disk_forecasts()),
             latencies=latencies,
             certificate_errors=describe_expiring_certificates(
                 self._collect_expiry_times(), now_s=time.time()

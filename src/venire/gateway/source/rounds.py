@@ -108,6 +108,10 @@ class RemoteStore:
         connections = self._sources.list_live_connections()
         return {item.name: get_peer_expiry_time_s(item.transport) for item in connections}
 
+    def get_disk_forecasts(self) -> dict[str, int]:
+        heartbeats = [item.heartbeat for item in self._sources.list_live_connections()]
+        return dict(pair for item in heartbeats for pair in item.disk_forecasts_s.items())
+
     def get_api_ports(self) -> dict[str, int]:
         heartbeats = [item.heartbeat for item in self._sources.list_live_connections()]
         return {name: port for item in heartbeats for name, port in item.api_ports.items()}
