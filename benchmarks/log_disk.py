@@ -1,4 +1,4 @@
-"""Disk use of an etcd member over time, under a synthetic writer that trims as the gateways do.
+"""Disk and memory use of an etcd member over time, under a synthetic writer that also trims.
 
 Run from the repository root: python -m benchmarks.log_disk --rate 1.5 --trim-outage 60 120
 """
@@ -49,11 +49,13 @@ async def run_benchmark(directory, rate, duration, trim_outage):
             positions.append(await cluster.log.get_end_position())
             if positions[0] and not trim_outage[0] <= time_s < trim_outage[1]:
                 await cluster.signer_log.trim(positions[0])
+            memory = psutil.Process(cluster.processes[0].pid).memory_info()
             sample = {
                 "time_s": time_s,
                 "wal_mib": measure_size_mib(member_directory / "wal"),
                 "database_mib": measure_size_mib(member_directory / "snap"),
-                "rss_mib": psutil.Process(cluster.processes[0].pid).memory_info().rss >> 20,
+                "rss_mib": memory.rss >> 20,
+                "heap_mib": memory.rss - memory.shared >> 20,
                 "max_append_ms": round(1000 * latency_s),
             }
             click.echo(json.dumps(sample))

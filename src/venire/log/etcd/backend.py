@@ -39,7 +39,11 @@ class EtcdBackend(Backend):
         self._fence_version = 0
 
     async def run(self) -> None:
-        await run_together(self._etcd.watch_leader(), self._maintenance.reclaim_space())
+        await run_together(
+            self._etcd.watch_leader(),
+            self._maintenance.reclaim_space(),
+            self._maintenance.limit_memory(),
+        )
 
     async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> int:
         request = messages.TxnRequest()

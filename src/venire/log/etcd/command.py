@@ -3,8 +3,11 @@
 import os
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Final
 
 from venire.log.config import LOG_IDENTITY, LogMemberConfig, LogPeer
+
+SNAPSHOT_INTERVAL_ENTRY_COUNT: Final = 1000
 
 
 def get_peer_url(peer: LogPeer) -> str:
@@ -69,7 +72,7 @@ def _build_flags(
         "strict-reconfig-check": "false",
         "quota-backend-bytes": config.quota_size_bytes,
         # Raft entries stay in memory until a snapshot.
-        "snapshot-count": 1000,
+        "snapshot-count": SNAPSHOT_INTERVAL_ENTRY_COUNT,
         # etcd never purges a WAL segment that its latest snapshot needs, whatever this limit is.
         "max-wals": 1,
         "max-snapshots": 2,

@@ -1,4 +1,4 @@
-"""Reclaims the space of trimmed records in an etcd member, and removes their bytes from disk."""
+"""Bounds an etcd member's memory, and removes trimmed records from its disk."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,7 @@ from typing import Any, Final
 
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import CALL_ERRORS, messages
+from venire.log.etcd.command import SNAPSHOT_INTERVAL_ENTRY_COUNT
 from venire.log.etcd.layout import RECORD_KEY, build_raft_transaction
 from venire.log.etcd.local import LocalEtcd
 
@@ -25,6 +26,11 @@ _MIN_FREE_TO_USED_RATIO: Final = 3
 _MIN_FREE_SIZE_BYTES: Final = 32 * 1024 * 1024
 # A leader sends a snapshot only to a member that lacks more entries than this.
 SNAPSHOT_CATCH_UP_ENTRY_COUNT: Final = 5_000
+# etcd also keeps the entries since its latest snapshot in memory.
+_RETAINED_ENTRY_COUNT: Final = SNAPSHOT_CATCH_UP_ENTRY_COUNT + SNAPSHOT_INTERVAL_ENTRY_COUNT
+# The retained entries may fill this many WAL segments of 64 MB, besides the open one.
+_MAX_RETAINED_SEGMENT_COUNT: Final = 8
+_CONCURRENT_PADDING_COUNT: Final = 50
 # About 1,000 entries fill a WAL segment of 64 MB, and 1,000 more cause a snapshot.
 _PADDING_SIZE_BYTES: Final = 64 * 1024
 _PADDING_INTERVAL_S: Final = 0.01
@@ -54,6 +60,33 @@ class Maintenance:
                 await self._clear_space_alarm(status)
             else:
                 await self._shrink_database(status)
+
+    async def limit_memory(self) -> None:
+        """etcd retains a fixed number of entries of any size, so empty ones displace large ones.
+
+        Every member receives them, so only the leader appends them.
+        """
+        # By the number of a WAL segment, the index of its first entry. etcd deletes old segments.
+        first_indices: dict[int, int] = {}
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            for path in self._directory.glob("wal/*.wal"):
+                number, _, index = path.stem.partition("-")
+                first_indices[int(number, 16)] = int(index, 16)
+            first_number = max(first_indices, default=0) - _MAX_RETAINED_SEGMENT_COUNT
+            first_indices = {
+                key: first_indices[key] for key in first_indices if key >= first_number
+            }
+            if first_number in first_indices:
+                await self._pad_log(first_indices[first_number] + _RETAINED_ENTRY_COUNT)
+
+    async def _pad_log(self, min_index: int) -> None:
+        status = await self._read_status()
+        while status.leader == status.header.member_id and status.raftIndex < min_index:
+            await asyncio.gather(
+                *(self._append_padding(0) for _ in range(_CONCURRENT_PADDING_COUNT))
+            )
+            status = await self._read_status()
 
     async def erase_trimmed_records(self) -> None:
         applied_index = await self._read_current_index()
