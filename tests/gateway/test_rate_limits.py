@@ -126,14 +126,32 @@ def count_answers_while_gateways_stall(seed):
         return counts["certified"]
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_burst_keeps_to_the_limit_while_gateways_stall(seed):
-    assert 0 < count_answers_while_gateways_stall(seed) <= 16
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 11])
+def test_burst_gets_exactly_the_limit_while_gateways_stall(seed):
+    assert 15 <= count_answers_while_gateways_stall(seed) <= 16
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an estimated bucket is too empty")
-def test_burst_gets_the_whole_limit_while_gateways_stall():
-    assert count_answers_while_gateways_stall(11) >= 15
+# After a long pause a light gateway has lost its source, and with it the rounds.
+@pytest.mark.parametrize(
+    ("gateway", "extra_pause_s"), [("gateway-0", 0), ("gateway-0", 12), ("gateway-2", 0)]
+)
+def test_paused_gateway_needs_no_snapshot(monkeypatch, gateway, extra_pause_s):
+    monkeypatch.setattr(RateLimits, "_is_snapshot_due", lambda *_: False)
+    with start_network(3) as (cluster, _):
+        busy_tenant, idle_tenant = store_tenants(cluster, count=2, limit=100)
+        cluster.loop.run_for(4)
+        first_index, process = len(cluster.log.records), cluster.machines[gateway].process
+        process.is_paused = True
+        for step in range(4):
+            request_ids = range(20 * step, 20 * step + 20)
+            start_call(cluster, request_ids, gateway="gateway-1", tenant=busy_tenant)
+            cluster.loop.run_for(0.3)
+        assert count_rate_entries(cluster, first_index)["gateway-1"] >= 3
+        cluster.loop.run_for(extra_pause_s)
+        process.resume()
+        cluster.loop.run_for(3)
+        call = start_call(cluster, range(85), gateway=gateway, tenant=idle_tenant)
+        assert count_statuses(cluster, call) == {"certified": 85}
 
 
 def test_flood_gets_the_limit_at_a_bounded_number_of_entries():

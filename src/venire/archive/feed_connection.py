@@ -130,9 +130,7 @@ class FeedConnection(MessageConnection[Any]):
         finished_keys = indexed.finished_keys_by_gateway.get(self.name, [])
         unbound_keys = self._list_unbound_keys(entries)
         taken_keys = self._pop_taken_keys(completed.bound_keys, entries, unbound_keys)
-        if not (
-            is_due or follows_gap or entries or finished_keys or taken_keys or indexed.record_keys
-        ):
+        if not (is_due or follows_gap or entries or finished_keys or taken_keys or indexed.records):
             return
         ledger, records, previous = self._follower.ledger, self._follower.get_records(), self._epoch
         numbers = list_required_epochs(epoch.number)
@@ -153,9 +151,7 @@ class FeedConnection(MessageConnection[Any]):
                 invite_keys={
                     key: ledger.membership.get_invite_key(key) or b"" for key in sorted(new_keys)
                 },
-                records={
-                    key: records[key] for key in (indexed.record_keys if previous else records)
-                },
+                records=indexed.records if previous else dict(records),
                 outcome_leaves=self._list_outcome_leaves(indexed.update, entries),
                 follows_gap=follows_gap,
                 taken_keys=taken_keys,

@@ -7,7 +7,7 @@ from venire.archive.follower import Follower
 from venire.feed import messages as feed
 from venire.feed.interface import RoundUpdate
 from venire.ledger.ledger import CompletedRound
-from venire.ledger.schema import TENANTS_RECORD_KEY
+from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.entries import (
     Accept,
     ChangeTenants,
@@ -28,7 +28,8 @@ class IndexedRound(NamedTuple):
     update: RoundUpdate
     entries_by_gateway: dict[str | None, list[LoggedEntry]]  # None concerns every gateway.
     finished_keys_by_gateway: dict[str, list[bytes]]
-    record_keys: list[bytes]
+    # The shared records as this round left them. The ledger may already hold later versions.
+    records: dict[bytes, SharedRecord]
 
 
 class RoundIndex:
@@ -55,7 +56,8 @@ class RoundIndex:
 
     def _index_round(self, update: RoundUpdate) -> IndexedRound:
         entries: defaultdict[str | None, list[LoggedEntry]] = defaultdict(list)
-        record_keys = [] if update.is_single_round else list(self._follower.get_records())
+        rows = self._follower.get_records()
+        records = {} if update.is_single_round else dict(rows)
         commits, time_ms = self._commits, update.completed.header.time_ms
         for logged in update.completed.entries:
             match entry := logged.entry:
@@ -64,16 +66,16 @@ class RoundIndex:
                     if isinstance(entry, Commit) and logged.is_valid:
                         commits[entry.commitment] = entry.gateway, time_ms + SETTLE_WINDOW_MS
                     elif isinstance(entry, PutRecord) and logged.is_valid:
-                        record_keys.append(entry.key)
+                        records[entry.key] = SharedRecord(entry.version, entry.value, entry.gateway)
                 case Settle() if commit := commits.get(entry.evidence.compute_commitment()):
                     entries[commit[0]].append(logged)
                 case ChangeTenants() if logged.is_valid:
-                    record_keys.append(TENANTS_RECORD_KEY)
+                    records[TENANTS_RECORD_KEY] = rows[TENANTS_RECORD_KEY]
                 case Evict() | Void() if logged.is_valid:
                     entries[None].append(logged)
         while commits and next(iter(commits.values()))[1] < time_ms:
             commits.popitem(last=False)
-        return IndexedRound(update, entries, self._group_finished_keys(update), record_keys)
+        return IndexedRound(update, entries, self._group_finished_keys(update), records)
 
     def _group_finished_keys(self, update: RoundUpdate) -> dict[str, list[bytes]]:
         open_accepts, origins = self._follower.ledger.requests.open_accepts, self._origins

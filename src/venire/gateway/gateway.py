@@ -275,6 +275,7 @@ class Gateway:
             )
         )
         self._records.handle_round(update)
+        self._rate_limits.handle_round(update)
 
     def _adopt_requests(self, message: Adopt) -> None:
         bulk_time_ms = self.store.estimate_log_time_ms() + BULK_DEADLINE_MS

@@ -6,6 +6,7 @@ Without one, every bucket is assumed to be as empty as the emptiest. Tokens are 
 in which a bucket refills them.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Set
 from operator import itemgetter
@@ -56,8 +57,10 @@ class SharedBuckets:
         listed_names: Set[str],
         tenant_ids: Collection[bytes],
         now_us: int,
+        round_time_us: float = math.inf,
         previous: "SharedBuckets | None" = None,
     ) -> None:
+        """No hold expires after `round_time_us`, because a later round may have replaced it."""
         self._name = name
         self.records, self.tenant_ids = records, tenant_ids
         # By gateway: twice the version of its record, plus 1 if the holds have counted as spent.
@@ -76,7 +79,7 @@ class SharedBuckets:
             base_revision = base.revisions.get(gateway, 0)
             expiry_time_us = record.time_us + HOLD_DURATION_US
             is_charged = base_revision == 2 * version + 1
-            has_expired = gateway != name and expiry_time_us <= now_us
+            has_expired = gateway != name and expiry_time_us <= min(now_us, round_time_us)
             self.revisions[gateway] = 2 * version + (is_charged or has_expired)
             if base_revision < 2 * version:
                 debits.append((record.time_us, record.spent_us))

@@ -10,13 +10,14 @@ See journal/rate-limits.md.
 """
 
 import asyncio
+import math
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Final
 
 from venire.feed.errors import OverloadedError, RequestError, UnavailableError
-from venire.feed.interface import Store
+from venire.feed.interface import RoundUpdate, Store
 from venire.feed.read_limits import ReadLimits, build_limit_error
 from venire.feed.records import BucketSnapshot, RateRecord, SharedRecords, TokenHold
 from venire.feed.tenant_directory import TenantDirectory
@@ -135,6 +136,11 @@ class RateLimits:
             if error := await claim.future:
                 raise error
 
+    def handle_round(self, update: RoundUpdate) -> None:
+        """A record has only changes, so none may be skipped when rounds arrive in a burst."""
+        if self._tenant_directory.rate_limits:
+            self._load_records(1000 * update.completed.header.time_ms)
+
     async def release_holds(self) -> None:
         """Called before a shutdown, so that the holds do not count as spent."""
         self._is_draining = True
@@ -205,7 +211,7 @@ class RateLimits:
             not self._is_draining and self._is_snapshot_due(now_us)
         )
 
-    def _load_records(self) -> None:
+    def _load_records(self, round_time_us: float = math.inf) -> None:
         records, now_us = {}, self._read_time_us()
         names = [spec.name for spec in self._store.get_epoch().policy.gateways]
         for name in names:
@@ -216,7 +222,7 @@ class RateLimits:
         if (
             records != previous.records
             or tenant_ids is not previous.tenant_ids
-            or now_us >= previous.expiry_time_us
+            or min(now_us, round_time_us) >= previous.expiry_time_us
         ):
             self._buckets = SharedBuckets(
                 self._store.name,
@@ -224,6 +230,7 @@ class RateLimits:
                 listed_names=set(names),
                 tenant_ids=tenant_ids,
                 now_us=now_us,
+                round_time_us=round_time_us,
                 previous=previous,
             )
         stored = records.get(self._store.name)

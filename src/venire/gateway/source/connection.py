@@ -83,6 +83,12 @@ class SourceConnection(MessageConnection[Any]):
     def is_usable(self) -> bool:
         return self.is_live() and self.heartbeat.is_current
 
+    def add_records(self, message: feed.FeedRound) -> None:
+        """The first round of a subscription has all records, in versions that may be ahead."""
+        for key, row in message.records.items():
+            if key not in self.records or row.version >= self.records[key].version:
+                self.records[key] = row
+
     def send_heartbeat(self, heartbeat: feed.LightHeartbeat) -> None:
         self.send_message(heartbeat)
         self.silent_interval_count += 1
@@ -90,9 +96,10 @@ class SourceConnection(MessageConnection[Any]):
     def handle_message(self, message: feed.LedgerMessage) -> None:
         inbox, self.silent_interval_count = self.inbox, 0
         if isinstance(message, feed.FeedRound):
-            self.records |= message.records
             if self is inbox.selected:
                 inbox.rounds.put_nowait((self, message))
+            else:
+                self.add_records(message)
         elif isinstance(message, feed.LedgerHeartbeat):
             self.heartbeat = message
         elif isinstance(message, feed.BoundKeys):

@@ -156,6 +156,7 @@ class RemoteStore:
             if isinstance(message, Adopt):
                 yield message
                 continue
+            source.add_records(message)
             if source is not self._sources.selected or not source.is_open:
                 continue
             try:
