@@ -19,8 +19,8 @@ from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.faults import FaultInjector
 from venire.feed.records import RateRecord, TokenHold
-from venire.gateway.admission import rate_limits
-from venire.gateway.admission.buckets import SharedBuckets, StoredRecord
+from venire.gateway.admission import buckets, rate_limits
+from venire.gateway.admission.buckets import CAPACITY_US, SharedBuckets, StoredRecord
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import PutRecord, decode_record
@@ -204,7 +204,11 @@ def test_shutdown_costs_no_tokens():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_bursts_keep_to_the_limit_under_faults(seed):
+def test_bursts_keep_to_the_limit_under_faults(seed, monkeypatch):
+    def record_lost_holds(record, tenant_ids):
+        lost_holds_us[record.time_us] = record.get_hold_us(TENANT.tenant_id)
+        return list_holds(record, tenant_ids)
+
     async def send_bursts():
         for step in range(10**6):
             await asyncio.sleep(random.expovariate(5))
@@ -214,6 +218,9 @@ def test_bursts_keep_to_the_limit_under_faults(seed):
                 start = random.choice((start_call, start_bulk_call))
                 start(cluster, request_ids, gateway=machine.name, wait_ms=0)
 
+    lost_holds_us, list_holds = {}, buckets.list_holds
+    for module in (buckets, rate_limits):
+        monkeypatch.setattr(module, "list_holds", record_lost_holds)
     fault_names = (
         "crash_replica",
         "pause_replica",
@@ -240,15 +247,24 @@ def test_bursts_keep_to_the_limit_under_faults(seed):
         cluster.loop.run_for(1)
         assert cluster.loop.errors == []
         # The gateways' estimates of log time differ, by far less than the refill of one token.
-        assert 100 <= compute_largest_burst(takes, 120) <= 121
+        assert (burst := compute_largest_burst(takes, 120)) <= 121
+        # The hold of a gateway that has failed counts as spent, so nobody gets its tokens.
+        assert burst + 120 * sum(lost_holds_us.values()) / CAPACITY_US >= 100
+
+
+def test_lagging_clock_forgives_no_debt():
+    records = {"other": StoredRecord(1, RateRecord(5_000_000, {b"id": CAPACITY_US}, {}, 0))}
+    names = {"own", "other"}
+    view = SharedBuckets("own", records, listed_names=names, tenant_ids=[b"id"], now_us=0)
+    assert view.get_debt_us(b"id", 5_000_000) == CAPACITY_US
 
 
 def test_claims_for_unknown_tenants_cost_no_work():
     holds = dict.fromkeys([b"known", b"unknown"], TokenHold(1, 1, 0))
     records = {"other": StoredRecord(1, RateRecord(0, {}, holds, 0))}
     names = {"own", "other"}
-    buckets = SharedBuckets("own", records, listed_names=names, tenant_ids=[b"known"], now_us=0)
-    assert list(buckets.claims) == [b"known"]
+    view = SharedBuckets("own", records, listed_names=names, tenant_ids=[b"known"], now_us=0)
+    assert list(view.claims) == [b"known"]
 
 
 def test_claims_do_not_republish_the_other_tenants_buckets():

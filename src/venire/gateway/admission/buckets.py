@@ -12,6 +12,7 @@ from collections.abc import Collection, Mapping, Set
 from operator import itemgetter
 from typing import Final, NamedTuple
 
+from venire.clock import MAX_ROUND_TIME_LAG_MS
 from venire.feed.records import RateRecord
 
 CAPACITY_US: Final = 60_000_000
@@ -71,6 +72,9 @@ class SharedBuckets:
         self.claims: defaultdict[bytes, list[_Claim]] = defaultdict(list)
         self._extra_holds_us: Counter[bytes] = Counter()
         self._default_hold_us = 0
+        # This gateway's estimate of log time may lag, so the records' own times bound the debts.
+        latest_time_us = max([now_us, *(record.time_us for _, record in records.values())])
+        self._max_time_us = min(latest_time_us, now_us + 1000 * MAX_ROUND_TIME_LAG_MS) + CAPACITY_US
         base = self._choose_base(previous, listed_names, now_us)
         # Until this time, `full_times_us` is only an upper bound, which a snapshot would replace.
         self.estimate_end_us = base.estimate_end_us
@@ -95,7 +99,7 @@ class SharedBuckets:
                 if key not in tenant_ids:
                     continue
                 full_time_us = max(self.full_times_us.get(key, 0), time_us) + size_us
-                self.full_times_us[key] = min(full_time_us, now_us + CAPACITY_US)
+                self.full_times_us[key] = min(full_time_us, self._max_time_us)
 
     def get_debt_us(self, tenant_id: bytes, now_us: int) -> int:
         return max(self.full_times_us.get(tenant_id, 0) - now_us, 0)
@@ -122,11 +126,10 @@ class SharedBuckets:
         is_usable = base.can_add_records(self.records)
         if is_usable and now_us >= base.estimate_end_us:
             return base
-        max_time_us = now_us + CAPACITY_US
         for _, record in self.records.values():
             if (snapshot := record.snapshot) and snapshot.revisions.keys() <= listed_names:
                 full_times_us = {
-                    key: min(record.time_us + debt_us, max_time_us)
+                    key: min(record.time_us + debt_us, self._max_time_us)
                     for key, debt_us in snapshot.debts_us.items()
                     if key in self.tenant_ids
                 }
@@ -140,7 +143,7 @@ class SharedBuckets:
         time_us = max(record.time_us + record.max_debt_us for _, record in self.records.values())
         return _Base(
             {name: 2 * (item.version - 1) for name, item in self.records.items()},
-            dict.fromkeys(self.tenant_ids, min(time_us, max_time_us)),
+            dict.fromkeys(self.tenant_ids, min(time_us, self._max_time_us)),
             now_us + _SNAPSHOT_TIMEOUT_US,
         )
 
