@@ -17,6 +17,7 @@ from venire.gateway.frontend.inference import InferenceRoutes
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.router import Router
 from venire.gateway.monitoring.response_counts import ResponseCounts
+from venire.model.weights import load_model
 from venire.runtime import cancel_tasks
 from venire.tenancy.tenants import Tenant, hash_api_key
 
@@ -44,7 +45,7 @@ async def frontend(monkeypatch):
     key = SimpleNamespace(key_hash=hash_api_key("key"), expiry_time=None, is_auditor=False)
     backend.authenticator = Authenticator([Tenant("tenant", bytes(16), [key])])
     backend.authenticator.lease_end_ms = math.inf
-    manifest = SimpleNamespace(find_input_error=lambda _: None)
+    manifest = load_model().manifest
     backend.models = SimpleNamespace(
         find_model_id=lambda *_: b"model", is_explicit=bool, manifests={b"model": manifest}
     )

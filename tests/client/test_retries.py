@@ -3,6 +3,8 @@
 import asyncio
 import math
 from contextlib import nullcontext
+from itertools import pairwise
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -218,3 +220,47 @@ def test_job_retries_a_429_while_other_jobs_of_the_client_get_results(genesis_pa
         return await small_job
 
     assert [reply.text for reply in run_in_virtual_time(run_jobs())] == ["A."]
+
+
+def test_rejected_call_tries_two_gateways_and_then_one_after_each_wait():
+    async def reject_call(endpoint):
+        calls.append((endpoint, get_elapsed_s()))
+        raise OverloadedError("the queue is full", 429, 1.0)
+
+    async def run_call():
+        pool = GatewayPool([FakeEndpoint(0.01) for _ in range(13)])
+        with pytest.raises(OverloadedError):
+            await HedgedCall(pool, reject_call).run(5)
+
+    calls = []
+    run_in_virtual_time(run_call())
+    endpoints, times_s = zip(*calls, strict=True)
+    assert 5 <= len(set(endpoints)) == len(endpoints) <= 6
+    assert times_s[1] < 0.1
+    assert all(later_s - time_s >= 1 for time_s, later_s in pairwise(times_s[1:]))
+
+
+@pytest.mark.parametrize("model", [None, "windows", "other"])
+def test_call_waits_for_the_default_deadline_of_its_model_and_text(genesis_path, model):
+    class SlowEndpoint:
+        async def fetch_value(self, path, value_type, body=None):
+            if path == "/v1/models":
+                manifest = SimpleNamespace(compute_default_deadline_ms=lambda _: 60_000)
+                item = SimpleNamespace(
+                    id="windows", model_id="", is_default=True, manifest=manifest
+                )
+                return SimpleNamespace(data=[item])
+            await asyncio.sleep(50)
+            return "reply"
+
+    async def accept_reply(endpoint, reply, submission):
+        return reply
+
+    async def infer_text():
+        api_key = format_api_key(TENANT_ID, b"secret")
+        client = AsyncClient(["https://gateway.invalid"], api_key, genesis_path)
+        client._pool, client._check_outcome = GatewayPool([SlowEndpoint()]), accept_reply
+        return await client.infer("A long text.", model=model)
+
+    with pytest.raises(UnavailableError, match="20 s") if model == "other" else nullcontext():
+        assert run_in_virtual_time(infer_text()) == "reply"

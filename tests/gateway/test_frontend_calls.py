@@ -9,6 +9,8 @@ from venire.feed.lease import LEASE_WAIT_S
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.gateway.admission.service import RequestService
 from venire.gateway.operations import OperationService
+from venire.protocol.api import Submission
+from venire.protocol.manifest import ModelManifest
 from venire.protocol.messages import Task
 
 
@@ -118,3 +120,16 @@ def test_interleaved_unequal_operations_share_executions(cluster, clients, monke
     cluster.loop.run_for(1)
     assert [call.result() for call in calls] == [b""] * 50
     assert checked_ids == [(), (b"model",), ()]
+
+
+def test_request_without_a_deadline_gets_that_of_its_model_and_text(cluster, clients, monkeypatch):
+    monkeypatch.setattr(
+        ModelManifest, "compute_default_deadline_ms", lambda _, data: 5_000 * len(data)
+    )
+    process = cluster.machines["gateway-0"].process
+    cluster.loop.intercept_messages(Task, lambda *_: [])
+    frontend = cluster.frontends[process]
+    process.start_task(frontend.submit_request(TENANT, Submission("id", "text"), wait_ms=0))
+    cluster.loop.run_for(0.1)
+    [request] = cluster.gateways[process].driver.requests.values()
+    assert 19_000 < request.deadline_ms - cluster.read_header().time_ms < 21_000

@@ -6,7 +6,7 @@ import math
 import secrets
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import cached_property, partial
 from itertools import starmap
 from numbers import Integral
@@ -45,15 +45,16 @@ from venire.client.tasks import Result, TaskFactory, TaskRunner
 from venire.client.verification import OnlineVerifier
 from venire.client.window import RequestWindow
 from venire.client.workers import WorkerPool, count_usable_cores
+from venire.errors import VenireError
 from venire.protocol import api
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.errors import VerificationError
 from venire.protocol.inputs import ModelInput
-from venire.protocol.limits import DEFAULT_DEADLINE_MS
-from venire.protocol.policy import decode_genesis
-from venire.runtime import run_together, split_chunks
+from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS
+from venire.protocol.policy import DEFAULT_MODEL_ALIAS, decode_genesis
+from venire.runtime import cancel_tasks, run_together, split_chunks
 
 DEFAULT_RETRY_TIMEOUT_S: Final = 10.0
 DEFAULT_RESUBMISSION_COUNT: Final = 2
@@ -137,7 +138,14 @@ class AsyncClient:
             return await self._check_outcome(endpoint, reply, submission)
 
         timeout_s = (deadline_ms or DEFAULT_DEADLINE_MS) / 1000 + self._retry_timeout_s
-        return await HedgedCall(self._pool, submit_request).run(timeout_s)
+        call = HedgedCall(self._pool, submit_request)
+        if deadline_ms is not None:
+            return await call.run(timeout_s)
+        extension = asyncio.create_task(self._follow_default_deadline(call, submission))
+        try:
+            return await call.run(timeout_s)
+        finally:
+            await cancel_tasks(extension)
 
     async def get_reply(self, request_id: str, *, wait_ms: int = 0) -> Reply:
         """Return the verified outcome of `request_id`, or a "pending" reply after `wait_ms`."""
@@ -337,6 +345,21 @@ class AsyncClient:
             endpoint: OnlineVerifier(endpoint, self.genesis, self.tenant_id)
             for endpoint in self._pool.endpoints
         }
+
+    async def _follow_default_deadline(
+        self, call: HedgedCall[Reply], submission: Submission
+    ) -> None:
+        """A gateway gives a text of many windows more time. Only a slow call asks how much."""
+        await asyncio.sleep(DEFAULT_DEADLINE_MS / 2000)
+        with suppress(VenireError):
+            for item in await self.list_models():
+                aliases = (None, DEFAULT_MODEL_ALIAS) if item.is_default else ()
+                if submission.model in (item.id, item.model_id, *aliases):
+                    data = submission.get_input().encode()
+                    deadline_ms = item.manifest.compute_default_deadline_ms(data)
+                    call.extension_s = (
+                        min(deadline_ms, MAX_DEADLINE_MS) - DEFAULT_DEADLINE_MS
+                    ) / 1000
 
     async def _find_reply(self, request_id: str, *, end_time_s: float) -> Reply | None:
         """The reply is unverified: it only selects erasures, which any gateway can make itself."""

@@ -20,6 +20,8 @@ Result = TypeVar("Result")
 _BUDGET_POLL_INTERVAL_S: Final = 0.2
 # A gateway is called on another connection after this time, which doubles with each repetition.
 _STALL_TIMEOUT_S: Final = 4.0
+# After more 429s, the cause is the network's load or a rate limit, so every gateway gets the wait.
+_MAX_IMMEDIATE_RETRY_COUNT: Final = 1
 # A call that takes this long logs its last error, once.
 _NOTICE_DELAY_S: Final = 2.0
 
@@ -40,14 +42,17 @@ class HedgedCall(Generic[Result]):
         self._attempts: dict[asyncio.Task[Result], tuple[Endpoint, float]] = {}
         # When the latest attempt at each of the other gateways counts as stalled.
         self._stall_times_s: dict[Endpoint, float] = {}
-        self._failure_count = 0
+        self._failure_count = self._rejection_count = 0
+        self.extension_s = 0.0  # It is added to the timeout of `run`, also while that runs.
         self._error: VenireError | None = None
 
     async def run(self, timeout_s: float) -> Result:
         start_time_s = self._loop.time()
-        end_time_s, notice_time_s = start_time_s + timeout_s, start_time_s + _NOTICE_DELAY_S
+        notice_time_s = start_time_s + _NOTICE_DELAY_S
         try:
-            while (self._attempts or self._retry_times_s) and self._loop.time() < end_time_s:
+            while self._attempts or self._retry_times_s:
+                if self._loop.time() >= (end_time_s := start_time_s + timeout_s + self.extension_s):
+                    break
                 if self._loop.time() >= notice_time_s:
                     notice_time_s = float("inf")
                     cause = f" Last error: {self._error}" if self._error else ""
@@ -66,6 +71,7 @@ class HedgedCall(Generic[Result]):
                         while self._attempts:
                             self._pool.drain_attempt(self._attempts.popitem()[0])
                         return task.result()
+            timeout_s += self.extension_s
             raise self._error or UnavailableError(f"no gateway replied within {timeout_s:g} s")
         finally:
             if self._attempts:
@@ -125,6 +131,10 @@ class HedgedCall(Generic[Result]):
             self._retry_times_s[endpoint] = self._loop.time() + backoff_s
         if isinstance(error, OverloadedError):
             self._policy.record_response(endpoint, self._loop.time())
+            self._rejection_count += 1
+            if self._rejection_count > _MAX_IMMEDIATE_RETRY_COUNT:
+                for other, time_s in self._retry_times_s.items():
+                    self._retry_times_s[other] = max(time_s, self._retry_times_s[endpoint])
         else:
             self._pool.mark_unhealthy(endpoint)
         if not isinstance(self._error, VerificationError):

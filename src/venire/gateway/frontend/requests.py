@@ -15,7 +15,7 @@ from venire.gateway.frontend.models import UnknownModelError
 from venire.gateway.frontend.throttle import classify_call
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, InvalidRequestError, Submission
 from venire.protocol.certificate import Reply
-from venire.protocol.limits import DEFAULT_DEADLINE_MS
+from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS
 from venire.protocol.policy import DEFAULT_MODEL_ALIAS
 from venire.protocol.requests import compute_request_key
 from venire.runtime import split_chunks
@@ -79,6 +79,11 @@ class RequestClient:
         """Return the outcome, or "pending" after `wait_ms`. None waits out the deadline."""
         is_waiting = wait_ms != 0
         item = self._create_item(tenant, 0, submission, is_waiting, DEFAULT_DEADLINE_MS)
+        if item.model_id and submission.deadline_ms is None:
+            manifest = self._backend.models.manifests[item.model_id]
+            timeout_ms = manifest.compute_default_deadline_ms(item.read.text or b"")
+            if timeout_ms != item.timeout_ms:
+                item = item._replace(timeout_ms=min(timeout_ms, MAX_DEADLINE_MS))
         key = classify_call(tenant.tenant_id, submission, 1, is_bulk=False, is_waiting=is_waiting)
         if rejection := self._throttle.admit_call(key):
             raise rejection.to_error()
