@@ -22,6 +22,7 @@ import click
 from msgspec.structs import replace
 
 from benchmarks.audit import ANSWERS_PER_TICK, TICK_INTERVAL_MS
+from benchmarks.commands.bound_keys import KeySetWriter
 from tests.support.disks import move_all_payloads
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
@@ -39,11 +40,11 @@ from venire.protocol.api import parse_tenant_id
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.eligibility import EligibleSet
 from venire.protocol.evidence import Draw, Evidence
-from venire.protocol.limits import MAX_BATCH_SIZE, SEGMENT_COUNT
+from venire.protocol.limits import MAX_BATCH_SIZE, RULES_VERSION, SEGMENT_COUNT
 from venire.protocol.manifest import LOGIT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
 from venire.protocol.threshold import compute_lagrange_coefficient
-from venire.replica.config import STORE_DIRECTORY_NAME
+from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 from venire.runtime import cancel_tasks, split_chunks
 from venire.signer.config import SignerConfig, load_signer_keys
 from venire.tenancy.inputs import commit_input
@@ -254,7 +255,14 @@ def write_answers(history, pool, *, answer_count, batch_size):
 
 
 def write_history(
-    cluster, *, answer_count, batch_size, node_count, process_count=1, is_roster_revoked=False
+    cluster,
+    *,
+    answer_count,
+    batch_size,
+    node_count,
+    process_count=1,
+    is_roster_revoked=False,
+    extra_key_count=0,
 ):
     first_directory, *other_directories = (
         status.data_directory / STORE_DIRECTORY_NAME
@@ -270,6 +278,13 @@ def write_history(
     ):
         duration_ms = answer_count * TICK_INTERVAL_MS // ANSWERS_PER_TICK
         history = History(keys, store, start_time_ms=int(time.time() - 10) * 1000 - duration_ms)
+        key_directories = [path.with_name(KEYS_DIRECTORY_NAME) for path in other_directories]
+        key_writer = None
+        if history.ledger.header.rules_version >= 4:
+            key_directory = first_directory.with_name(KEYS_DIRECTORY_NAME)
+            key_writer = KeySetWriter(
+                key_directory, history.ledger, pool, extra_key_count=extra_key_count
+            )
         write_answers(history, pool, answer_count=answer_count, batch_size=batch_size)
         for node in history.nodes if is_roster_revoked else ():
             history.append_entry(keys.sign_revocation(node))
@@ -281,6 +296,8 @@ def write_history(
             cluster.down()
         history.ledger.position = end_position - 1
         history.cut_round()
+        if key_writer:
+            key_writer.finish(key_directories)
         asyncio.run(move_all_payloads(store))
     for output_directory in other_directories:
         link_store(first_directory, output_directory)
@@ -295,13 +312,26 @@ def write_history(
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")
 @click.option("--strategy", help="That of the dishonest fifth of the node processes.")
 @click.option("--processes", "process_count", default=3)
-def main(directory, answer_count, batch_size, node_count, log_backend, strategy, process_count):
+@click.option("--rules-version", default=RULES_VERSION)
+@click.option(
+    "--extra-keys", "extra_key_count", default=0, help="Bound IDs without rounds (version 4)."
+)
+def main(
+    directory,
+    answer_count,
+    batch_size,
+    node_count,
+    strategy,
+    process_count,
+    extra_key_count,
+    **cluster_options,
+):
     cluster = LocalCluster(directory)
     if strategy:
         options = {"dishonest_share": DISHONEST_SHARE, "starts_honest": True, "is_https": True}
-        cluster.create(node_count, log_backend=log_backend, strategy=strategy, **options)
+        cluster.create(node_count, strategy=strategy, **options, **cluster_options)
     else:
-        cluster.create(0, log_backend=log_backend, planned_size=node_count)
+        cluster.create(0, planned_size=node_count, **cluster_options)
     history, _ = write_history(
         cluster,
         answer_count=answer_count,
@@ -309,6 +339,7 @@ def main(directory, answer_count, batch_size, node_count, log_backend, strategy,
         node_count=node_count,
         process_count=process_count,
         is_roster_revoked=bool(strategy),
+        extra_key_count=extra_key_count,
     )
     header = history.ledger.header
     click.echo(f"{answer_count} answers in {header.round} rounds and {header.epoch + 1} epochs")

@@ -20,6 +20,7 @@ from venire.ledger.ledger import Ledger
 from venire.ledger.outcomes import OutcomeIndex
 from venire.ledger.schema import Tables
 from venire.protocol import bls
+from venire.protocol.effects import decode_effects
 from venire.protocol.entries import Ban, Evict, LoggedEntry, decode_record
 from venire.protocol.errors import VerificationError
 from venire.protocol.messages import Message
@@ -66,8 +67,18 @@ def _group_by_request_id(history):
     return groups.values()
 
 
+def _read_rules_version(cluster, machine):
+    return cluster.read_header(machine.name).rules_version if machine.store.items else 0
+
+
 def _read_latest_tables(cluster):
-    names = [machine.name for machine in cluster.list_machines("gateway", "signer")]
+    """From rules version 4, only an archive that has finished its backfill holds every row."""
+    names = [
+        machine.name
+        for machine in cluster.list_machines("gateway", "signer")
+        if not cluster.read_tables(machine.name).history_start.get(0)
+        and (machine.role == "gateway" or _read_rules_version(cluster, machine) < 4)
+    ]
     return cluster.read_tables(max(names, key=cluster.read_signed_round))
 
 
@@ -157,12 +168,55 @@ def check_linearizability(cluster, history):
                 yield f"{later} carried the bound text"
 
 
+def _select_later_rows(rows, start):
+    """Return the rows that a store must hold exactly although its history begins at `start`."""
+    tables = Tables(MemoryStore(rows))
+    by_position = (tables.entries, tables.payloads, tables.dropped_items, tables.outcome_rounds)
+    stops = dict.fromkeys((*by_position, tables.settled_commits), start.log_position + 1)
+    stops |= dict.fromkeys((tables.rounds, tables.state_changes), start.round + 1)
+    stops[tables.epochs] = tables.rounds[start.round].header.epoch
+    for table, stop in stops.items():
+        for key, _ in table.scan_encoded(None):
+            if int.from_bytes(key) < stop:
+                del table[key]
+    # A replica that started from a checkpoint keeps no output of a request that was pending then.
+    for _, effects in tables.state_changes.scan():
+        for run in decode_effects(effects).outcome_runs:
+            if run.accept_position <= start.log_position:
+                del tables.payloads[run.settle_position], tables.dropped_items[run.settle_position]
+    # The state hashes in the headers cover the checkpoints.
+    for table in (
+        tables.outcomes,
+        tables.history_start,
+        tables.checkpoints,
+        tables.checkpoint_pages,
+    ):
+        for key in table.list_keys():
+            del table[key]
+    return {key: row for key, row in rows.items() if key not in tables.buffer.changes}
+
+
 def check_agreement(cluster, history):
-    """Each replica's store equals a sequential replay of the log up to the same round."""
+    """Each replica's store equals a sequential replay of the log up to the same round.
+
+    The replay looks up each key in the outcome rows, so it is also the oracle of the key sets.
+    """
 
     def select_rows(store):
         items = store.items.items()
         return {key: value for key, value in items if not key.startswith(_LOCAL_PREFIXES)}
+
+    def matches_replay(machine):
+        rows, expected = select_rows(machine.store), select_rows(store)
+        if machine.role == "signer" and ledger.header.rules_version >= 4:
+            # It keeps the outcome rows only of earlier requests.
+            prefix = _TABLES.outcomes.encode_key(b"")
+            expected = {
+                key: row for key, row in expected.items() if key[:1] != prefix or key in rows
+            }
+        if start := cluster.read_tables(machine.name).history_start.get(0):
+            rows, expected = (_select_later_rows(items, start) for items in (rows, expected))
+        return rows == expected
 
     machines_by_round = {}
     for machine in cluster.list_machines("gateway", "signer"):
@@ -179,7 +233,7 @@ def check_agreement(cluster, history):
             signature = bls.sign_message(cluster.keys.beacon_secret, ledger.header.compute_hash())
             ledger.tables.write_signature(ledger.header.round, signature, with_round=True)
             for machine in machines_by_round.pop(ledger.header.round, ()):
-                if select_rows(machine.store) != select_rows(store):
+                if not matches_replay(machine):
                     yield f"{machine.name} differs from the replay at round {ledger.header.round}"
     for round_number in machines_by_round.keys() - {0}:
         yield f"a replica is at {round_number=}, which the replay does not reach"

@@ -3,7 +3,7 @@
 import logging
 import warnings
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from tests.simulation.environment import simulate_environment
+from tests.simulation.keys import KeyDisk
 from tests.simulation.loop import CURRENT_PROCESS, Process
 from tests.simulation.sockets import NetworkLoop
 from tests.simulation.storage import DiskStore, LogService
@@ -21,10 +22,12 @@ from venire.cluster.dishonest import create_dishonest_node
 from venire.gateway.config import GatewayConfig
 from venire.gateway_launcher import run_gateway
 from venire.ledger.schema import Tables
+from venire.ledger.store_errors import CORRUPTION_MARKER_NAME, CorruptStoreError
 from venire.log.config import LogClientConfig
 from venire.node.config import Identity, NodeConfig
 from venire.node.node import MembershipEndedError, Node
 from venire.protocol.limits import RULES_VERSION
+from venire.replica.config import STORE_DIRECTORY_NAME
 from venire.signer.config import SignerConfig, SignerKeys
 from venire.signer.main import run_signer
 from venire.transport.dialing import parse_address
@@ -39,6 +42,9 @@ class Machine:
     role: str
     run_program: Any
     store: DiskStore | None = None
+    key_disk: KeyDisk = field(default_factory=KeyDisk)
+    backfill_store: DiskStore = field(default_factory=DiskStore)
+    is_backfill_committed: bool = False
     process: Process | None = None
     wall_clock_error_s: float = 0.0
     node_keys: NodeKeys | None = None
@@ -56,7 +62,7 @@ def _run_node(config, strategy, switch_path):
 class SimulatedCluster:
     """A context manager. Nothing runs except inside `loop.run_for` and `loop.run_until`."""
 
-    def __init__(self, seed=0, *, is_real=False, mean_latency_s=0.002, **policy):
+    def __init__(self, seed=0, *, is_real=False, mean_latency_s=0.002, replica_fields=(), **policy):
         self.loop = NetworkLoop(seed, mean_latency_s=mean_latency_s)
         self.log = LogService(self.loop)
         self.machines = {}
@@ -66,6 +72,7 @@ class SimulatedCluster:
         self.frontends = {}
         self.cpu_time_s = 0.0
         self._is_real = is_real
+        self._replica_fields = dict(replica_fields)
         self._policy_fields = {
             "rules_version": RULES_VERSION,
             "planned_size": 10,
@@ -134,17 +141,36 @@ class SimulatedCluster:
         program = partial(_run_node, config, strategy, self.switch_path)
         return self._add_machine(name, "node", program, node_keys=node_keys, strategy=strategy)
 
-    def open_store(self, process):
+    def open_store(self, process, directory):
         def detach_store():
             # The unwinding process keeps the old object, so its writes no longer reach the disk.
-            machine.store = machine.store.copy()
+            setattr(machine, name, getattr(machine, name).copy())
 
         if not process.is_alive:
             return DiskStore()
         machine = self.machines[process.name]
-        machine.store.begin_operation = process.begin_operation
+        name = "store" if directory.name == STORE_DIRECTORY_NAME else "backfill_store"
+        if (directory / CORRUPTION_MARKER_NAME).exists():
+            setattr(machine, name, DiskStore())
+            raise CorruptStoreError(f"the store in {directory} is marked as corrupt")
+        getattr(machine, name).begin_operation = process.begin_operation
         process.exit_listeners.append(detach_store)
-        return machine.store
+        return getattr(machine, name)
+
+    def commit_backfill(self, process):
+        if process.begin_operation():
+            self.machines[process.name].is_backfill_committed = True
+
+    def adopt_backfill(self, process):
+        machine = self.machines[process.name]
+        if machine.is_backfill_committed and process.begin_operation():
+            machine.store, machine.backfill_store = machine.backfill_store, DiskStore()
+            machine.is_backfill_committed = False
+
+    def restart_process(self, process):
+        if process.is_alive:
+            process.crash()
+            self.start_machine(self.machines[process.name])
 
     def read_tables(self, name):
         return Tables(self.machines[name].store)
@@ -179,6 +205,7 @@ class SimulatedCluster:
             "genesis_path": self._write_file("genesis.json", msgspec.json.encode(keys.genesis)),
             "tls": TlsFiles(unused_path, unused_path, unused_path),
             "log": LogClientConfig(("log.invalid:1",)),
+            **self._replica_fields,
         }
         for index, spec in enumerate(keys.genesis.policy.signers):
             signer_keys = SignerKeys(

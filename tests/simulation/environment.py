@@ -12,11 +12,13 @@ from unittest.mock import patch
 import venire.cluster.dishonest.node
 import venire.gateway_launcher
 import venire.signer.main  # noqa: F401 (`substitute` reaches only imported modules)
+from tests.simulation.keys import SimulatedKeyWorker
 from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LogConnection
 from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.substitution import substitute
 from venire.archive.archive import Archive
+from venire.archive.follower import Follower
 from venire.archive.main import end_with_parent
 from venire.feed import calls as messages
 from venire.gateway.frontend.requests import RequestClient
@@ -28,7 +30,11 @@ from venire.model.weights import read_shipped_model_id
 from venire.node.calibration import SpeedSample, measure_speed
 from venire.node.engines import load_shipped_engine
 from venire.protocol import ed25519
+from venire.replica.checkpoints.backfill import adopt_backfilled_store, commit_backfill
+from venire.replica.keys.worker import KeyWorker
 from venire.replica.processes import ProcessPool, fork_child
+from venire.replica.recovery import restart_process
+from venire.replica.replica import Replica
 from venire.runtime import tune_garbage_collector
 from venire.service import run_service
 from venire.transport import tls
@@ -124,6 +130,8 @@ def simulate_environment(cluster, *, is_real):
                 random.SystemRandom, "randbytes", lambda _, size: _ProcessRandom().randbytes(size)
             )
         )
+        # An archive shares the simulated process of its gateway, which would restart both.
+        stack.enter_context(patch.object(Follower, "_restart_process", Replica._restart_process))
         stack.enter_context(
             substitute(
                 (time, clocks),
@@ -134,7 +142,17 @@ def simulate_environment(cluster, *, is_real):
                 (shutil.disk_usage, lambda directory: SimpleNamespace(total=2**40, free=2**39)),
                 (fork_child, _fork_child),
                 (ProcessPool, _Pool),
-                (RocksStore, lambda directory: cluster.open_store(CURRENT_PROCESS.get())),
+                (
+                    RocksStore,
+                    lambda directory: cluster.open_store(CURRENT_PROCESS.get(), directory),
+                ),
+                (KeyWorker, partial(SimulatedKeyWorker, cluster)),
+                (commit_backfill, lambda directory: cluster.commit_backfill(CURRENT_PROCESS.get())),
+                (
+                    adopt_backfilled_store,
+                    lambda directory: cluster.adopt_backfill(CURRENT_PROCESS.get()),
+                ),
+                (restart_process, lambda: cluster.restart_process(CURRENT_PROCESS.get())),
                 (open_server_sockets, cluster.loop.open_server_sockets),
                 (LogClient, connect_log),
                 (Gateway, partial(publish_instance, cluster.gateways, Gateway)),

@@ -78,7 +78,8 @@ class DiskStore(MemoryStore):
 
     def read_durable_position(self):
         tables = Tables(self.copy(lost_write_count=len(self.undo_batches)))
-        signed_round = tables.signed_round.get(0)
+        start = tables.history_start.get(0)
+        signed_round = tables.signed_round.get(0) if start is None or start.is_replicated else 0
         return tables.rounds[signed_round].header.log_position if signed_round else 0
 
 

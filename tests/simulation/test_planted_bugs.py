@@ -92,8 +92,8 @@ def test_linearizability_detects_a_read_without_a_barrier(wrap_method):
 
 
 def test_agreement_detects_state_that_a_restart_loses(wrap_method):
-    def reset_counter(original, ledger, *arguments):
-        original(ledger, *arguments)
+    def reset_counter(original, ledger, *arguments, **options):
+        original(ledger, *arguments, **options)
         ledger.counters.commit_count = 0
 
     wrap_method(Ledger, "__init__", reset_counter)
@@ -106,8 +106,8 @@ def test_share_monitor_detects_a_missing_fsync(wrap_method):
 
 
 def test_share_monitor_detects_a_header_that_depends_on_a_restart(wrap_method):
-    def reset_tokens(original, ledger, *arguments):
-        original(ledger, *arguments)
+    def reset_tokens(original, ledger, *arguments, **options):
+        original(ledger, *arguments, **options)
         ledger.counters.next_epoch_time_ms = ledger.counters.round_tokens = 0
 
     wrap_method(Ledger, "__init__", reset_tokens)

@@ -108,7 +108,8 @@ class Archive:
 
     def _get_erased_round(self) -> int | None:
         """Without a lease, an archive cannot erase, so the operator does not wait for it."""
-        return self._eraser.erased_round if self.follower.lease.is_valid() else None
+        can_erase = self.follower.lease.is_valid() and not self.follower.is_backfilling()
+        return self._eraser.erased_round if can_erase else None
 
     def _handle_call(
         self, caller: calls.Caller, call: calls.Read | calls.Cancel | calls.Perform

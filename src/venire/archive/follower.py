@@ -20,16 +20,19 @@ from venire.feed.lease import LEASE_WAIT_S, Lease
 from venire.feed.messages import LightHeartbeat
 from venire.feed.upgrades import OLD_PEER_DETAIL, has_old_rules
 from venire.ledger.freshness import ReadingBaseline
-from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
+from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, SIGNATURE_LAG_ROUND_COUNT
 from venire.ledger.ledger import CompletedRound
-from venire.ledger.schema import SharedRecord
+from venire.ledger.schema import Outcome, PendingRequest, SharedRecord
 from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
 from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
 from venire.protocol.epochs import Epoch
+from venire.protocol.header import Header
 from venire.protocol.limits import MAX_GATEWAY_COUNT
 from venire.protocol.merkle import MerkleTree
-from venire.replica.config import ReplicaConfig
+from venire.protocol.policy import Policy
+from venire.replica.checkpoints import backfill
+from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.messages import (
     FindUnboundKeys,
     ListErasedUsage,
@@ -41,6 +44,7 @@ from venire.replica.messages import (
 )
 from venire.replica.peers import InboundPeer
 from venire.replica.pools import VerifierPools
+from venire.replica.recovery import RestartRequiredError
 from venire.replica.replica import Replica
 
 logger = logging.getLogger(__name__)
@@ -103,6 +107,21 @@ class Follower(Replica):
     def can_write(self) -> bool:
         """Return whether this gateway may execute, count and erase requests."""
         return self.is_current() and not has_old_rules(self.get_epoch().policy)
+
+    def may_omit_rounds(self, policy: Policy) -> bool:
+        return True
+
+    def is_backfilling(self) -> bool:
+        """Return whether this archive started from a checkpoint, and lacks the earlier rounds."""
+        return self.ledger.history_start.round > 0
+
+    def require_history(self, state: PendingRequest | Outcome | None = None) -> None:
+        """Raise UnavailableError while backfilling, unless `state` follows the checkpoint."""
+        start_position = self.ledger.history_start.log_position
+        if start_position and (state is None or state.accept_position <= start_position):
+            raise UnavailableError(
+                f"this gateway is still fetching the history before log position {start_position}"
+            )
 
     def get_epoch(self) -> Epoch:
         return self.ledger.membership.epoch
@@ -277,6 +296,26 @@ class Follower(Replica):
 
     def _restart_process(self) -> None:
         self.needs_restart = True  # The command is that of the gateway, which restarts both.
+
+    async def _adjust_history(self) -> None:
+        def is_complete(header: Header) -> bool:
+            # At the next start, a key set that is ahead of the store would be discarded.
+            return (
+                header.round + SIGNATURE_LAG_ROUND_COUNT >= self.signed_header.round
+                and header.log_position >= self.key_set.saved_position
+            )
+
+        directory = self._data_directory / STORE_DIRECTORY_NAME
+        if not self.is_backfilling():
+            backfill.delete_backfill(directory)
+            return
+        await self.wait_until(self.is_current)
+        await backfill.backfill_store(
+            directory, self.ledger.genesis, self.peers, self.pools.general, is_complete=is_complete
+        )
+        raise RestartRequiredError(
+            "the backfill is complete, and its store replaces the present one"
+        )
 
     def _handle_share(self, signer_name: str, share: Share) -> None:
         self._signer_monitor.record_share(signer_name, self._loop.time())

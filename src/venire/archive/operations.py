@@ -71,6 +71,7 @@ class LedgerOperations:
                 async with cpu_slice:
                     return self._merge_revocations(operation.pem)
             case messages.GetUsage():
+                self._follower.require_history()
                 self._require_later_rules()
                 await self._usage.wait_for_scan()
                 await self._usage.recover_erased_rows()
@@ -80,6 +81,7 @@ class LedgerOperations:
                         [item for item in tenants if operation.tenant_id in (None, item.tenant_id)]
                     )
             case messages.ListUsageWrites():
+                self._follower.require_history()
                 self._require_later_rules()
                 await self._usage.recover_erased_rows()
                 async with cpu_slice:
@@ -110,6 +112,7 @@ class LedgerOperations:
         await self._follower.wait_for_barrier()
         self._require_later_rules()
         get_state = self._follower.ledger.requests.get_state
+        self._follower.require_history(get_state(operation.request_key))
         if get_state(operation.request_key) is None:
             has_voids = self._follower.signed_header.rules_version >= 4
             if has_voids or await self._may_be_held(operation.request_key):

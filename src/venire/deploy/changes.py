@@ -6,7 +6,7 @@ A signature cannot be withdrawn, so each change is checked before it is signed.
 import secrets
 import time
 from base64 import b64encode
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from hashlib import sha256
 from pathlib import Path
@@ -25,7 +25,7 @@ from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.deploy.rotation import rotate_gateway_secret
 from venire.deploy.tenants import TenantAdministrator
-from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
+from venire.feed.upgrades import OLD_RULES_DETAIL, UNFILLED_KEY_SETS_DETAIL, has_old_rules
 from venire.files import sync_directory, write_file_atomically
 from venire.model.committee_span import get_default_span
 from venire.protocol import ed25519
@@ -169,9 +169,16 @@ class Administrator:
         return invite_key
 
     def upgrade_rules(
-        self, *, rules_version: int = RULES_VERSION, issued_invite_count: int | None = None
+        self,
+        *,
+        rules_version: int = RULES_VERSION,
+        issued_invite_count: int | None = None,
+        report_progress: Callable[[str], None] = lambda message: None,
     ) -> Policy:
-        """Start `rules_version`, if every signer and gateway is running and supports it."""
+        """Start `rules_version`, if every signer and gateway is running and supports it.
+
+        For version 4, wait until each replica has filled its key set from its history.
+        """
         policy = self.network.fetch_policy()
         if policy.rules_version >= rules_version:
             return policy
@@ -203,7 +210,15 @@ class Administrator:
                 f"would stop all answers. Pass at most {2 * member_count}, and only if a fifth "
                 "of that number covers the dishonest holders"
             )
-        return self.change_policy(policy, rules_version=rules_version, planned_size=planned_size)
+        while True:
+            try:
+                return self.change_policy(
+                    policy, rules_version=rules_version, planned_size=planned_size
+                )
+            except ConflictError as error:
+                if UNFILLED_KEY_SETS_DETAIL not in str(error):
+                    raise
+                report_progress(str(error))  # A gateway has waited before this refusal.
 
     def change_model_settings(self, model_id: str | None, **changes: Any) -> Policy:
         """Set fields of `ModelSettings`, for the default model if `model_id` is None."""

@@ -1,11 +1,14 @@
 """Applies log entries in order and cuts rounds. Every header is a pure function of the log."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
 from typing import Final, NamedTuple
 
+import msgspec
+
 from venire.errors import VenireError
+from venire.ledger.checkpoints import Checkpoints, get_next_checkpoint_round
 from venire.ledger.erasure import Erasures, PayloadChange, build_voided_change, get_absent_mask
 from venire.ledger.history import (
     MAX_ROUND_ENTRY_COUNT,
@@ -13,6 +16,7 @@ from venire.ledger.history import (
     compute_changes_hash,
     read_lagged_signature,
 )
+from venire.ledger.key_shards import MemoryKeyHasher
 from venire.ledger.membership import Membership
 from venire.ledger.outcomes import OutcomeIndex
 from venire.ledger.ranges import RoundRange, delete_uninstalled_rows, index_run, split_rounds
@@ -21,6 +25,7 @@ from venire.ledger.schema import (
     TENANTS_RECORD_KEY,
     CommitLocation,
     Counters,
+    HistoryStart,
     Round,
     SharedRecord,
     Tables,
@@ -89,6 +94,10 @@ def build_commitment_tree(commitments: tuple[bytes, ...]) -> MerkleTree:
     return MerkleTree([compute_commitment_leaf(commitment) for commitment in commitments])
 
 
+def _get_range_key(stored: StoredRound) -> tuple[int, int]:
+    return stored.header.rules_version, get_next_checkpoint_round(stored.header.round)
+
+
 class Ledger:
     def __init__(
         self, genesis: Genesis, store: KeyValueStore, *, has_outcome_index: bool = True
@@ -105,6 +114,11 @@ class Ledger:
         self._pruned_header = (0, 0)
         self._recent_headers: dict[int, Header] = {}
         self.epochs = EpochHistory(lambda number: self.tables.epochs.get(number))
+        hasher = MemoryKeyHasher()
+        # Takes a checkpoint's position. A replica replaces this with its key set's function.
+        self.get_keys_hash: Callable[[int], bytes] = lambda position: hasher.compute_keys_hash(
+            self.tables, position
+        )
         self._load_state()
 
     def _load_state(self) -> None:
@@ -130,6 +144,8 @@ class Ledger:
             has_outcome_index=self._has_outcome_index,
         )
         self.voids = Voids(self.tables)
+        self.checkpoints = Checkpoints(self.tables)
+        self.history_start = self.tables.history_start.get(0) or HistoryStart()
         self.position = self.header.log_position
         self.time_ms = self.header.time_ms
         self._log_hash = self.header.log_hash
@@ -163,6 +179,15 @@ class Ledger:
     def get_operator_key(self) -> bytes:
         """A rotation applies from its entry on, without waiting for an epoch."""
         return self.membership.get_latest_policy().operator_key or self.genesis.operator_key
+
+    def get_first_round(self) -> int:
+        """Return the first stored round. The header before it is stored too."""
+        return self.history_start.round + 1
+
+    def set_history_start(self, start: HistoryStart) -> None:
+        """This is written at once, apart from the open round."""
+        self._store.write({self.tables.history_start.encode_key(0): msgspec.msgpack.encode(start)})
+        self.history_start = start
 
     def get_header(self, round_number: int) -> Header:
         """Return the header of a completed round."""
@@ -241,13 +266,14 @@ class Ledger:
         """Store verified `rounds` without applying the rules for requests.
 
         They follow `header`, which must be signed, and supersede the open round. The rounds of
-        one rules version are one atomic write. The result summarizes them as one round that
-        binds every pending request, and that omits the commitments, `Accept` and `Settle`.
+        one rules version and checkpoint interval are one atomic write. The result summarizes them
+        as one round that binds every pending request, and that omits the commitments, `Accept`
+        and `Settle`.
         """
         assert rounds[0].header.round == self.header.round + 1
         logged_entries: list[LoggedEntry] = []
         finished_keys: list[bytes] = []
-        for rules_version, group in groupby(rounds, lambda stored: stored.header.rules_version):
+        for (rules_version, _), group in groupby(rounds, _get_range_key):
             check_rules_version(rules_version)
             self.discard_open_round()
             stored_rounds = list(group)
@@ -262,6 +288,16 @@ class Ledger:
             finished_keys += completed.finished_keys
         return CompletedRound(self.header, logged_entries, (), completed.bound_keys, finished_keys)
 
+    def install_checkpoint(
+        self, manifest: bytes, pages: Sequence[bytes], signatures: Sequence[bytes]
+    ) -> CompletedRound:
+        """Replace the store's content with a verified checkpoint that follows `header`."""
+        self.discard_open_round()
+        self.checkpoints.install_pages(manifest, pages, signatures)
+        self._recent_headers.clear()
+        self._load_state()
+        return CompletedRound(self.header, [], (), list(self.requests.pending), [])
+
     def discard_open_round(self) -> None:
         if self._entries:
             self._load_state()
@@ -270,6 +306,8 @@ class Ledger:
         """Like `install_rounds`, once no round is open and the range's rows are readable."""
         tables, counters, closed_accepts = self.tables, self.counters, round_range.closed_accepts
         assert not self._entries and round_range.rounds[0].header.round == counters.round + 1
+        last_header = round_range.rounds[-1].header
+        assert last_header.round <= get_next_checkpoint_round(counters.round + 1)
         logged_entries, open_positions, finished_keys = [], [], round_range.finished_keys
         for remainder in round_range.rounds:
             for item in remainder.entries:
@@ -302,6 +340,7 @@ class Ledger:
         )
         used_masks = dict.fromkeys(round_range.fully_used_positions, -1)
         self._apply_erasures(round_range.payload_changes, used_masks, self.header.rules_version)
+        self.checkpoints.finish_rounds(self.header, self.requests.open_accepts)
         tables.write_signature(counters.round, round_range.last_signature, with_round=True)
         return CompletedRound(
             self.header, logged_entries, (), list(self.requests.pending), finished_keys
@@ -506,6 +545,8 @@ class Ledger:
         leaves = tuple(requests.finish_round(epoch.policy.rules_version))
         outcome_tree = MerkleTree(leaves)
         effects = requests.collect_effects()
+        if state_hash := self.checkpoints.compute_due_hash(self.counters.round, self.get_keys_hash):
+            effects = effects._replace(state_hash=state_hash)
         lagged_signature = read_lagged_signature(tables, self.counters.round)
         if epoch.policy.rules_version == 1:
             state_changes = tables.encode_state_changes()
@@ -551,6 +592,7 @@ class Ledger:
             self._payload_changes, effects.bindings, effects.outcome_runs
         )
         self._apply_erasures(self._payload_changes, used_masks, header.rules_version)
+        self.checkpoints.finish_rounds(header, requests.open_accepts)
         completed = CompletedRound(
             header,
             self._entries,

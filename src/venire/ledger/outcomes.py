@@ -178,7 +178,8 @@ class OutcomeIndex:
 
     def list_round_runs(self, round_number: int) -> Sequence[OutcomeRun]:
         tables = self._tables
-        state_changes = tables.state_changes[round_number]
+        if (state_changes := tables.state_changes.get(round_number)) is None:
+            return ()  # A signer has dropped the round, with the outputs of its settlements.
         if tables.rounds[round_number].header.rules_version > 1:
             return decode_effects(state_changes).outcome_runs
         keys = (
@@ -193,7 +194,7 @@ class OutcomeIndex:
             position = row.settle_position or 0
             yield OutcomeRun(row.accept_position, row.accept_index, position, row.leaf_index, 1)
         elif row is not None:
-            yield from decode_effects(self._tables.state_changes[row]).outcome_runs
+            yield from self.list_round_runs(row)
 
     def _load_accept(self, position: int) -> Accept:
         entry = self._tables.entries[position].entry

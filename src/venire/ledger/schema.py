@@ -3,7 +3,8 @@
 A version 1 header covers the encoded entries and state rows of its round. Later ones cover no row.
 """
 
-from typing import Final, Literal, cast
+from collections.abc import Iterable, Sequence
+from typing import Any, Final, Literal, cast
 
 import msgspec
 from msgspec import Struct
@@ -105,6 +106,23 @@ class VoidRow(_Row, frozen=True):
     tenant_keys: tuple[bytes, ...]
 
 
+class Checkpoint(_Row, frozen=True):
+    log_position: int
+    manifest_hash: bytes
+
+
+class HistoryStart(_Row, frozen=True):
+    """The checkpoint through which a store lacks the rounds. The default is a whole history."""
+
+    round: int = 0
+    log_position: int = 0
+    # Of what the checkpoint refers to: its oldest draw, and its oldest open `Accept`.
+    first_draw_round: int = 0
+    first_entry_position: int = 0
+    # Whether all archives are known to hold the lacking rounds.
+    is_replicated: bool = True
+
+
 class Version4State(_Row, frozen=True):
     """It is not part of `Counters`, whose encoding the headers of version 1 cover."""
 
@@ -201,6 +219,40 @@ class Tables:
         self.epochs = Table(buffer, b"h", EpochRecord)
         # By eviction index: the log position of the proof.
         self.evictions = Table(buffer, b"v", int)
+        # See `venire.ledger.checkpoints`. By round number, by hash, by a row's full key, and key 0.
+        self.checkpoints = Table(buffer, b"1", Checkpoint)
+        self.checkpoint_pages = Table(buffer, b"2", bytes)
+        self.changed_rows = Table(buffer, b"3", bool)
+        self.history_start = Table(buffer, b"4", HistoryStart)
+
+    def list_tables(self) -> list[Table[Any]]:
+        values = (getattr(value, "table", value) for value in vars(self).values())
+        return [value for value in values if isinstance(value, Table)]
+
+    def list_large_state_tables(self) -> list[Table[Any]]:
+        """With `list_small_state_rows`, this is the state that the rules of version 4 read."""
+        resident = (self.records.table, self.members.table, self.invites.table)
+        return [*resident, self.key_invites, self.departures, self.spent_invites, self.evictions]
+
+    def list_small_state_rows(
+        self, open_positions: Sequence[int]
+    ) -> list[tuple[Table[Any], Iterable[bytes | int]]]:
+        """A scan would pass the tombstones of most of these tables, so their keys are listed."""
+        resident: list[ResidentTable[Any]] = [
+            self.policy_change,
+            self.version_4_state,
+            self.clocks,
+            self.clock_times,
+            self.open_commits,
+            self.commit_counts,
+        ]
+        return [
+            (self.counters, [0]),
+            (self.open_accepts, open_positions),
+            (self.pending_masks, open_positions),
+            (self.voids, self.voids.list_keys()),
+            *((item.table, item.rows) for item in resident),
+        ]
 
     def get_policy_change(self) -> ChangePolicy | None:
         return self.policy_change.rows.get(b"")

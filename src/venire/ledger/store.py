@@ -127,6 +127,16 @@ class Table(Generic[Row]):
     def list_buffered_keys(self) -> list[bytes]:
         return [key[1:] for key in self._changes if key[0] == self._prefix[0]]
 
+    def list_keys(self, numbers: range | None = None) -> list[bytes]:
+        """Like `scan`, but return only the keys, and include the buffered changes."""
+        keys = {key for key, _ in self.scan_encoded(numbers)}
+        keys.update(
+            key
+            for key in self.list_buffered_keys()
+            if numbers is None or int.from_bytes(key) in numbers
+        )
+        return sorted(key for key in keys if self._changes.get(self._prefix + key, b"") is not None)
+
     def get_buffered_encoding(self, key: bytes | int) -> bytes:
         data = self._changes[self.encode_key(key)]
         assert data is not None
@@ -157,12 +167,12 @@ class ResidentTable(Generic[Row]):
     """
 
     def __init__(self, table: Table[Row]) -> None:
-        self._table = table
+        self.table = table
         self.rows = dict(table.scan())
 
     def __setitem__(self, key: bytes, row: Row) -> None:
-        self._table[key] = self.rows[key] = row
+        self.table[key] = self.rows[key] = row
 
     def pop(self, key: bytes) -> Row:
-        del self._table[key]
+        del self.table[key]
         return self.rows.pop(key)

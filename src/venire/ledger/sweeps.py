@@ -19,7 +19,9 @@ def drop_version_1_copies(ledger: Ledger) -> Iterator[None]:
     while True:
         tables = ledger.tables
         number = tables.cursors.get(_VERSION_1_CURSOR) or 0
-        number = max(number, ledger.membership.epoch.policy.pruned_round)
+        number = max(
+            number, ledger.membership.epoch.policy.pruned_round, ledger.history_start.round
+        )
         previous = tables.rounds[number].header
         if previous.rules_version > 1:
             return
@@ -33,16 +35,21 @@ def drop_version_1_copies(ledger: Ledger) -> Iterator[None]:
 
 def drop_pruned_outputs(ledger: Ledger) -> Iterator[None]:
     """A pruned request may have been settled in any round before its deadline."""
-    number = pruned_round = ledger.membership.epoch.policy.pruned_round
+    pruned_round, pruned_position = (
+        ledger.membership.epoch.policy.pruned_round,
+        ledger.get_pruned_position(),
+    )
     if pruned_round == (ledger.tables.cursors.get(_PRUNED_CURSOR) or 0):
         return
-    pruned, last_round = ledger.tables.rounds[pruned_round].header, ledger.header.round
-    tables, end_time_ms = ledger.tables, pruned.time_ms + 2 * MAX_DEADLINE_MS
+    tables, last_round = ledger.tables, ledger.header.round
+    number = max(pruned_round, ledger.history_start.round)
+    end_time_ms = tables.rounds[number].header.time_ms + 2 * MAX_DEADLINE_MS
     while number < last_round and ledger.tables.rounds[number].header.time_ms <= end_time_ms:
         number += 1
-        ledger.erasures.drop_pruned_outputs(number, pruned_position=pruned.log_position)
+        ledger.erasures.drop_pruned_outputs(number, pruned_position=pruned_position)
         if number % _ROUNDS_PER_STEP == 0:
             yield
             if ledger.tables is not tables:
                 return  # A reload has discarded the buffered deletions, so the next call restarts.
+            number = max(number, ledger.history_start.round)
     ledger.tables.cursors[_PRUNED_CURSOR] = pruned_round

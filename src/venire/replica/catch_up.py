@@ -5,10 +5,13 @@ import logging
 import math
 import random
 from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from statistics import median_low
 from typing import Final, Protocol
 
+from venire.ledger.checkpoints import get_next_checkpoint_round
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
@@ -96,9 +99,18 @@ class CatchUp:
         self._completion_event = asyncio.Event()
         # By peer name: the signed round that it reported at least FETCH_DELAY_S ago.
         self._due_rounds: dict[str, int] = {}
+        self._pause_count = 0
 
     async def run(self) -> None:
         await run_together(self._tasks.run(), self._watch_peers(), self._apply_fetches())
+
+    @contextmanager
+    def pause_fetches(self) -> Iterator[None]:
+        self._pause_count += 1
+        try:
+            yield
+        finally:
+            self._pause_count -= 1
 
     async def _watch_peers(self) -> None:
         while True:
@@ -123,6 +135,8 @@ class CatchUp:
         self._due_rounds.pop(fetch.peer_name, None)
 
     def _start_fetches(self) -> None:
+        if self._pause_count:
+            return
         peers, signed_round = self._peers.get_live_peers(), self._receiver.signed_header.round
         names = [name for name in peers if self._due_rounds.get(name, 0) > signed_round]
         random.shuffle(names)
@@ -132,7 +146,8 @@ class CatchUp:
         for name in sorted(names, key=self._is_demoted):
             source, (peer, status) = self._sources[name], peers[name]
             numbers = self._find_missing_rounds(name, status.signed_round)[: source.round_count]
-            if numbers and numbers.start <= self._due_rounds[name] and not source.is_busy:
+            is_stored = status.first_round <= numbers.start <= self._due_rounds[name]
+            if numbers and is_stored and not source.is_busy:
                 fetch = _Fetch(name, numbers, self._loop.time() + timeout_s)
                 source.is_busy = True
                 self._fetches.append(fetch)
@@ -157,6 +172,8 @@ class CatchUp:
         size_bytes = sum(max(fetch.size_bytes, _FETCH_SIZE_BYTES) for fetch in self._fetches)
         # The next round is exempt from the limit, because every other fetch waits for it.
         is_allowed = start == next_round or size_bytes < _MAX_BUFFERED_SIZE_BYTES
+        # The ledger can take a checkpoint only at the end of an installed range.
+        stop = min(stop, get_next_checkpoint_round(start) + 1)
         return range(start, stop if is_allowed else start)
 
     async def _run_fetch(self, fetch: _Fetch, peer: OutboundPeer) -> None:
@@ -216,7 +233,8 @@ class CatchUp:
             for fetch in sorted(self._fetches, key=lambda fetch: fetch.round_numbers.start):
                 known_count = self._receiver.signed_header.round + 1 - fetch.round_numbers.start
                 if fetch.is_complete and known_count >= 0:
-                    await self._apply_fetch(fetch, known_count)
+                    if known_count < fetch.round_count:
+                        await self._apply_fetch(fetch, known_count)
                     self._discard_staged_rows(fetch.staged)
                     self._fetches.remove(fetch)
                     self._start_fetches()

@@ -12,6 +12,7 @@ from venire.transport.tls import TlsFiles
 
 # Below `data_directory`.
 STORE_DIRECTORY_NAME: Final = "store"
+KEYS_DIRECTORY_NAME: Final = "keys"
 RESTORE_DIRECTORY_NAME: Final = "incomplete-restore"
 
 
@@ -34,6 +35,9 @@ class ReplicaConfig(Struct, frozen=True, kw_only=True):
     peers: tuple[PeerOverride, ...] = ()
     # Child processes that verify signatures.
     verifier_count: Annotated[int, Meta(ge=1, le=64)] = 3
+    # From rules version 4, a replica with fewer rounds starts from a checkpoint that saves it the
+    # replay of as many. Replaying these takes a few seconds.
+    min_skipped_round_count: Annotated[int, Meta(ge=1)] = 20_000
 
     def __post_init__(self) -> None:
         for address in (self.peer_listen_address, *(peer.address for peer in self.peers)):

@@ -5,12 +5,13 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 from msgspec import Meta
 
-from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, StoredRound
+from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, SIGNATURE_LAG_ROUND_COUNT, StoredRound
+from venire.ledger.key_shards import POSITION_SIZE_BYTES, KeyDigest
 from venire.log.interface import MAX_RECORD_SIZE_BYTES
 from venire.protocol import bls
 from venire.protocol.encoding import Hash, Uint
 from venire.protocol.entries import Certify, Settle
-from venire.protocol.header import Header
+from venire.protocol.header import Header, SignedHeader
 from venire.protocol.messages import Message
 
 # A transfer ends with the round that passes either limit.
@@ -22,6 +23,7 @@ MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
 # Fits the announcement of a full batch on a roster of 100,000.
 MAX_QUERY_SIZE_BYTES: Final = 32 * 1024
 MAX_QUERY_KEY_COUNT: Final = 512
+MAX_QUERY_PAGE_COUNT: Final = 256
 # A gateway appends at most about 2,000 `Accept` entries between two publications of its usage.
 MAX_USAGE_ROW_COUNT: Final = 16_384
 
@@ -60,6 +62,13 @@ class Status(Message, frozen=True, kw_only=True):
     gateway_round: Uint = 0
     # For monitoring only. See `DiskForecast`.
     disk_full_in_s: Uint | None = None
+    # The log position through which the key set is filled, or None if it has not been started.
+    key_position: Uint | None = None
+    has_filled_keys: bool = False
+    # The latest checkpoint that the replica can send, or 0.
+    checkpoint_round: Uint = 0
+    # It holds no round before this one.
+    first_round: Uint = 1
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
@@ -93,6 +102,50 @@ class EncodedTransfer(Message, frozen=True, tag="Transfer"):
 
     rounds: Annotated[list[msgspec.Raw], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)]
     unused: msgspec.Raw = _NIL
+
+
+class FetchCheckpoint(Message, frozen=True):
+    """Asks for a `CheckpointOffer` of the latest checkpoint."""
+
+
+class CheckpointOffer(Message, frozen=True):
+    # The round whose header commits to the checkpoint, and its encoded effects.
+    signed: SignedHeader
+    effects: bytes
+    manifest: bytes
+    # Of the rounds through the checkpoint.
+    signatures: Annotated[
+        tuple[bls.Signature, ...],
+        Meta(min_length=SIGNATURE_LAG_ROUND_COUNT, max_length=SIGNATURE_LAG_ROUND_COUNT),
+    ]
+    digest: KeyDigest
+
+
+class FetchPages(Message, frozen=True):
+    page_hashes: Annotated[tuple[Hash, ...], Meta(max_length=MAX_QUERY_PAGE_COUNT)]
+
+
+class Pages(Message, frozen=True):
+    """The first of the requested pages."""
+
+    pages: Annotated[list[bytes], Meta(max_length=MAX_QUERY_PAGE_COUNT)]
+
+
+class FetchKeys(Message, frozen=True):
+    """Asks for the first `KeyRecords` from `start` to `stop` that were bound through `position`."""
+
+    position: Annotated[int, Meta(ge=1, lt=2 ** (8 * POSITION_SIZE_BYTES))]
+    start: Annotated[bytes, Meta(max_length=32)]
+    stop: Annotated[bytes, Meta(max_length=32)]
+
+
+class KeyRecords(Message, frozen=True):
+    records: bytes
+    next_start: Annotated[bytes, Meta(max_length=32)] | None  # None after the last records.
+
+
+class Unavailable(Message, frozen=True):
+    """The replica lacks what a `CheckpointQuery` asks for."""
 
 
 class TakeSnapshot(Message, frozen=True):
@@ -133,14 +186,27 @@ class ErasedUsage(Message, frozen=True):
     rows: Annotated[list[bytes], Meta(max_length=MAX_USAGE_ROW_COUNT)]  # Each is a `UsageRecord`.
 
 
+CheckpointQuery: TypeAlias = FetchCheckpoint | FetchPages | FetchKeys
 Query: TypeAlias = (
     OpenFeed
     | SubscribeFailures
     | Poll
     | Announcement
     | FetchRounds
+    | CheckpointQuery
     | TakeSnapshot
     | FindUnboundKeys
     | ListErasedUsage
 )
-Response: TypeAlias = Status | Share | EncodedTransfer | SnapshotTaken | UnboundKeys | ErasedUsage
+Response: TypeAlias = (
+    Status
+    | Share
+    | EncodedTransfer
+    | CheckpointOffer
+    | Pages
+    | KeyRecords
+    | Unavailable
+    | SnapshotTaken
+    | UnboundKeys
+    | ErasedUsage
+)

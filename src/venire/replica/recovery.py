@@ -7,15 +7,19 @@ import shutil
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Final, NoReturn
 
-from venire.files import sync_directory
+from venire.errors import VenireError
+from venire.files import create_directory, sync_directory
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore, delete_store_files, lock_directory, move_store_files
-from venire.ledger.store_errors import CorruptStoreError
+from venire.ledger.store_errors import CORRUPTION_MARKER_NAME, CorruptStoreError
 from venire.protocol.policy import Genesis
+from venire.replica.checkpoints.backfill import adopt_backfilled_store
 from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 
 logger = logging.getLogger(__name__)
@@ -26,18 +30,33 @@ _CHILD_EXIT_TIMEOUT_S: Final = 10.0
 _MIN_FREE_SIZE_BYTES: Final = 16 * 1024 * 1024
 
 
-def open_ledger(genesis: Genesis, data_directory: Path) -> tuple[RocksStore, Ledger]:
+class RestartRequiredError(VenireError):
+    """The replica ends, and starts again by itself."""
+
+
+def open_ledger(
+    genesis: Genesis, data_directory: Path, *, has_outcome_index: bool = True
+) -> tuple[RocksStore, Ledger]:
     """A corrupt store is only moved aside, because no peer may have its data."""
     with lock_directory(data_directory):  # The store has no lock while it is moved.
         delete_incomplete_restore(data_directory)
-        return _open_or_replace_store(genesis, data_directory)
+        adopt_backfilled_store(data_directory / STORE_DIRECTORY_NAME)
+        load_ledger = partial(Ledger, genesis, has_outcome_index=has_outcome_index)
+        return _open_or_replace_store(load_ledger, data_directory)
 
 
-def _open_or_replace_store(genesis: Genesis, data_directory: Path) -> tuple[RocksStore, Ledger]:
+def mark_corrupt_store(data_directory: Path, error: CorruptStoreError) -> None:
+    create_directory(directory := data_directory / STORE_DIRECTORY_NAME, mode=0o700)
+    (directory / CORRUPTION_MARKER_NAME).write_text(str(error))
+
+
+def _open_or_replace_store(
+    load_ledger: Callable[[RocksStore], Ledger], data_directory: Path
+) -> tuple[RocksStore, Ledger]:
     directory, store = data_directory / STORE_DIRECTORY_NAME, None
     try:
         store = RocksStore(directory)
-        return store, Ledger(genesis, store)
+        return store, load_ledger(store)
     except CorruptStoreError as error:
         if store is not None:
             store.close()
@@ -52,7 +71,7 @@ def _open_or_replace_store(genesis: Genesis, data_directory: Path) -> tuple[Rock
         _rename_corrupt_store(directory, Path(quarantine))
     sync_directory(parent)
     store = RocksStore(directory)
-    return store, Ledger(genesis, store)
+    return store, load_ledger(store)
 
 
 def _rename_corrupt_store(directory: Path, quarantine: Path) -> None:

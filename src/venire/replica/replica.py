@@ -6,7 +6,7 @@ import math
 import shutil
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from contextlib import aclosing
 from itertools import islice
 from typing import Any, Final, NamedTuple
@@ -17,7 +17,7 @@ from venire.errors import VenireError
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.ranges import RoundRange
-from venire.ledger.store_errors import DiskFullError
+from venire.ledger.store_errors import CorruptStoreError, DiskFullError
 from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol.entries import Entry, LoggedEntry, Settle, encode_record
@@ -27,16 +27,19 @@ from venire.protocol.policy import Policy, SignerSpec, decode_genesis
 from venire.protocol.threshold import recover_signatures
 from venire.replica import messages, recovery
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
-from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.checkpoints import serving
+from venire.replica.checkpoints.start import start_from_checkpoint
+from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.disk_forecast import DiskForecast
 from venire.replica.gaps import fill_payload_gaps
+from venire.replica.keys.key_set import KeySet, MissingKeysError
 from venire.replica.maintenance import StoreMaintenance
 from venire.replica.messages import Proposal, Status
 from venire.replica.peers import POLL_INTERVAL_S, STALL_TIMEOUT_S, InboundPeer, PeerMesh
 from venire.replica.pools import VerifierPools, preload_roster_keys
 from venire.replica.shares import ShareCollector
 from venire.replica.transfer import StagedRange, build_transfer
-from venire.runtime import run_together, sleep_aligned
+from venire.runtime import BackgroundTasks, run_together, sleep_aligned
 from venire.transport.messaging import PeerError
 
 logger = logging.getLogger(__name__)
@@ -72,20 +75,31 @@ class _AgreedRound(NamedTuple):
 
 class Replica(ABC):
     _poll_interval_s = POLL_INTERVAL_S
+    _has_outcome_index = True
 
     def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
         self.name = config.name
         self.pools = pools
         genesis = decode_genesis(config.genesis_path.read_bytes())
         self._data_directory = config.data_directory
-        self.store, self.ledger = recovery.open_ledger(genesis, config.data_directory)
+        self.store, self.ledger = recovery.open_ledger(
+            genesis, config.data_directory, has_outcome_index=self._has_outcome_index
+        )
         tables = self.ledger.tables
         self.signed_header = tables.rounds[tables.signed_round.get(0) or 0].header
         self.log = LogClient(config.log, config.tls)
         self.peers = PeerMesh(config, self._handle_query, self._handle_share)
         self._loop = asyncio.get_running_loop()
         self._shares = ShareCollector(self.signed_header.round)
-        self._catch_up = CatchUp(self, self.peers, pools.general)
+        self.catch_up = CatchUp(self, self.peers, pools.general)
+        self.key_set = KeySet(
+            self.ledger,
+            config.data_directory / KEYS_DIRECTORY_NAME,
+            get_signed_header=lambda: self.signed_header,
+            sync_ledger=self.store.sync_in_thread,
+        )
+        self._min_skipped_round_count = config.min_skipped_round_count
+        self._response_tasks = BackgroundTasks()
         self._progress_event = asyncio.Event()
         self._maintenance = StoreMaintenance(
             self.store, self.ledger, config.data_directory, lambda: self.signed_header
@@ -111,10 +125,18 @@ class Replica(ABC):
     def _handle_new_round(self, completed: CompletedRound) -> None:
         """Called after storing a signed round that the ledger had not cut, or installing many."""
 
+    @abstractmethod
+    def may_omit_rounds(self, policy: Policy) -> bool:
+        """Return whether this replica may start from a checkpoint."""
+
+    @abstractmethod
+    async def _adjust_history(self) -> None:
+        """Fetch the omitted rounds that this role needs, or drop those that it does not."""
+
     async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         """Run the replica beside `coroutines`, and close it when all of them have ended."""
         logger.info("starting", extra={"signed_round": self.signed_header.round})
-        transient_error = None
+        restart_cause: VenireError | None = None
         try:
             await run_together(
                 self.pools.beacon.run(),
@@ -123,7 +145,10 @@ class Replica(ABC):
                 self._poll_peers(),
                 self._follow_log(),
                 self._follow_beacon(),
-                self._catch_up.run(),
+                self.catch_up.run(),
+                self.key_set.run(),
+                self._manage_history(),
+                self._response_tasks.run(),
                 self._maintenance.run(),
                 self.disk_forecast.run(self.is_current),
                 self._fill_gaps(),
@@ -136,14 +161,19 @@ class Replica(ABC):
                 *coroutines,
             )
         except DiskFullError as error:
-            transient_error = error if recovery.has_free_space(self._data_directory) else None
+            restart_cause = error if recovery.has_free_space(self._data_directory) else None
+            raise
+        except (CorruptStoreError, recovery.RestartRequiredError) as error:
+            if isinstance(error, MissingKeysError):
+                recovery.mark_corrupt_store(self._data_directory, error)
+            restart_cause = error
             raise
         finally:
             await self.log.close()
             try:
                 self.store.close()
             finally:
-                if cause := self.store.corruption or transient_error:
+                if cause := self.store.corruption or restart_cause:
                     logger.error("restarting", extra={"error": cause})
                     self._restart_process()
 
@@ -151,9 +181,16 @@ class Replica(ABC):
         recovery.restart_process()
 
     def get_status(self) -> Status:
+        key_set, start = self.key_set, self.ledger.history_start
         return Status(
             signed_round=self.signed_header.round,
-            durable_position=self._maintenance.durable_position,
+            durable_position=self._maintenance.durable_position if start.is_replicated else 0,
+            key_position=key_set.position if key_set.is_active else None,
+            has_filled_keys=key_set.is_filled,
+            checkpoint_round=serving.find_offered_round(
+                self.ledger, key_set, self.signed_header.round
+            ),
+            first_round=self.ledger.get_first_round(),
             rules_version=MAX_RULES_VERSION,
             clock_ms=max(int(time.time() * 1000), self.ledger.time_ms),
             disk_full_in_s=self.disk_forecast.full_in_s,
@@ -192,16 +229,18 @@ class Replica(ABC):
             await sleep_aligned(self._poll_interval_s)
         self._has_caught_up = False
 
-    def _apply_signed_round(
-        self, signed: SignedHeader, entries: Iterable[tuple[LoggedEntry, bytes]]
+    async def _apply_signed_round(
+        self, signed: SignedHeader, entries: Sequence[tuple[LoggedEntry, bytes]]
     ) -> None:
+        if signed.header.round == self.ledger.header.round + 1:
+            await self.key_set.prepare_entries([logged for logged, _ in entries])
         header, tables = signed.header, self.ledger.tables
         if header.round != self.signed_header.round + 1:
             return  # It arrived both as shares and in a transfer.
         completed = None
         for logged, payload in entries:
             if logged.position > self.ledger.position:
-                completed = self.ledger.apply_entry(logged, payload)
+                completed = self.key_set.apply_entry(logged, payload)
         if (
             self.ledger.header.round < header.round
             or self.ledger.get_header(header.round) != header
@@ -212,9 +251,15 @@ class Replica(ABC):
 
     def install_staged_range(self, staged: StagedRange) -> None:
         self.ledger.discard_open_round()
+        self.key_set.discard_open_round()
         self.store.ingest_rows(staged.staged_rows)
         round_range = msgspec.msgpack.decode(staged.encoded_range, type=RoundRange)
         completed = self.ledger.install_range(round_range)
+        self._advance_signed_header(completed.header, completed)
+
+    def install_checkpoint(self, offer: messages.CheckpointOffer, pages: Sequence[bytes]) -> None:
+        """Replace the ledger's state with a later, authentic one, whose keys the key set holds."""
+        completed = self.ledger.install_checkpoint(offer.manifest, pages, offer.signatures)
         self._advance_signed_header(completed.header, completed)
 
     async def store_rounds(self, rounds: list[StoredRound]) -> None:
@@ -228,18 +273,19 @@ class Replica(ABC):
                 and len(rounds) - index >= _MIN_INSTALLED_ROUND_COUNT
                 and not self.is_current()
             ):
+                self.key_set.discard_open_round()
                 completed = self.ledger.install_rounds(rounds[index:])
                 self._advance_signed_header(completed.header, completed)
                 return
-            entries = ((entry.decode_entry(), entry.payload) for entry in stored.entries)
-            self._apply_signed_round(SignedHeader(stored.header, stored.signature), entries)
+            entries = [(entry.decode_entry(), entry.payload) for entry in stored.entries]
+            await self._apply_signed_round(SignedHeader(stored.header, stored.signature), entries)
             if self.is_current() and (index + 1) % _REPLAYED_ROUNDS_PER_LOOP_ITERATION == 0:
                 await asyncio.sleep(0)
 
     def _advance_signed_header(self, header: Header, completed: CompletedRound | None) -> None:
-        for _ in range(self.signed_header.round, header.round):
-            self._shares.advance_round()
+        self._shares.advance_round(header.round)
         self.signed_header = header
+        self.key_set.handle_signed_round()
         # The round that was in flight when the process was paused must not hide that pause.
         self._has_caught_up &= self.is_beacon_advancing()
         self._last_round_s = self._loop.time()
@@ -256,23 +302,39 @@ class Replica(ABC):
             case messages.Poll():
                 peer.signed_round = query.signed_round
                 peer.send_message(self.get_status())
-            case messages.FetchRounds() if not peer.is_transfer_pending:
+            case (
+                messages.FetchRounds()
+                | messages.FetchCheckpoint()
+                | messages.FetchPages()
+                | messages.FetchKeys()
+            ) if not peer.is_transfer_pending:
                 peer.is_transfer_pending = True
-                self._loop.call_at(peer.budget.next_transfer_s, self._send_transfer, peer, query)
+                self._response_tasks.start(self._send_transfer(peer, query))
             case messages.TakeSnapshot() if peer.name == self.name:
                 self._maintenance.start_snapshot(peer)
             case _:
                 raise PeerError(f"unexpected {type(query).__name__} from {peer.name}")
 
-    def _send_transfer(self, peer: InboundPeer, query: messages.FetchRounds) -> None:
-        if peer.is_open:
-            start_s = self._loop.time()
-            last_round = min(query.last_round, self.signed_header.round)
-            round_numbers = range(query.first_round, last_round + 1)
-            peer.send_message(build_transfer(self.ledger.tables, round_numbers))
-            peer.is_transfer_pending = False
-            due_s = max(peer.budget.next_transfer_s, start_s - _TRANSFER_CREDIT_S)
-            peer.budget.next_transfer_s = due_s + _TRANSFER_INTERVAL_S
+    async def _send_transfer(
+        self, peer: InboundPeer, query: messages.FetchRounds | messages.CheckpointQuery
+    ) -> None:
+        await asyncio.sleep(peer.budget.next_transfer_s - self._loop.time())
+        if not peer.is_open:
+            return
+        due_s = max(peer.budget.next_transfer_s, self._loop.time() - _TRANSFER_CREDIT_S)
+        peer.budget.next_transfer_s = due_s + _TRANSFER_INTERVAL_S
+        ledger, signed_round = self.ledger, self.signed_header.round
+        if isinstance(query, messages.FetchRounds):
+            is_stored = query.first_round >= ledger.get_first_round()
+            stop = min(query.last_round, signed_round) + 1 if is_stored else 0
+            peer.send_message(build_transfer(ledger.tables, range(query.first_round, stop)))
+        else:
+            peer.send_message(await serving.answer_query(ledger, self.key_set, signed_round, query))
+        peer.is_transfer_pending = False
+
+    async def _manage_history(self) -> None:
+        await start_from_checkpoint(self, min_round_count=self._min_skipped_round_count)
+        await self._adjust_history()
 
     async def _poll_peers(self) -> None:
         interval_s = self._poll_interval_s
@@ -281,6 +343,12 @@ class Replica(ABC):
                 raise self.store.corruption  # A request handler may have met and handled it.
             self.peers.poll_peers(self._list_policies(), self.signed_header.round, interval_s)
             self._progress_event.set()
+            # One replica starts its key set when the operator prepares rules version 4.
+            if not self.key_set.is_active and any(
+                status.key_position is not None
+                for _, status in self.peers.get_live_peers().values()
+            ):
+                self.key_set.activate()
             await sleep_aligned(interval_s)
 
     def _list_policies(self) -> list[Policy]:
@@ -312,6 +380,9 @@ class Replica(ABC):
                 rounds := list(islice(self._iterate_agreed_rounds(), _MAX_RECOVERED_ROUND_COUNT))
             ):
                 continue
+            for agreed in rounds:
+                for logged, _ in agreed.entries:
+                    self.key_set.start_lookup(logged.position, logged.entry)
             result = await self.pools.beacon.submit(
                 recover_signatures,
                 self.ledger.genesis.beacon_key,
@@ -320,7 +391,9 @@ class Replica(ABC):
             )
             signatures, invalid_indices = result or ([], [])
             for agreed, signature in zip(rounds, signatures, strict=False):
-                self._apply_signed_round(SignedHeader(agreed.header, signature), agreed.entries)
+                await self._apply_signed_round(
+                    SignedHeader(agreed.header, signature), agreed.entries
+                )
             if invalid_indices:
                 names = [signers[index].name for index in invalid_indices]
                 logger.warning("invalid beacon shares", extra={"signers": names})
@@ -343,6 +416,7 @@ class Replica(ABC):
 
     async def _finish_catch_up(self) -> None:
         """A subclass calls this on reaching the end of the log."""
+        await self.key_set.wait_until_complete()
         await fill_payload_gaps(self.ledger, self.peers)
         self._has_caught_up = True
 

@@ -26,9 +26,10 @@ class ShareCollector:
         if 0 < round_number - self._signed_round <= SHARE_WINDOW_ROUND_COUNT:
             self._shares.setdefault(round_number, {})[signer_name] = share
 
-    def advance_round(self) -> None:
-        self._signed_round += 1
-        self._shares.pop(self._signed_round, None)
+    def advance_round(self, signed_round: int) -> None:
+        for number in range(self._signed_round + 1, signed_round + 1)[:SHARE_WINDOW_ROUND_COUNT]:
+            self._shares.pop(number, None)
+        self._signed_round = signed_round
 
     def exclude_signers(self, signer_names: Iterable[str], *, now_s: float) -> None:
         for name in signer_names:

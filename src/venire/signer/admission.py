@@ -102,4 +102,6 @@ class Admission:
 
 
 def _has_round(replica: Replica, target: _LastRound) -> bool:
-    return replica.ledger.tables.rounds[target.number].header.compute_hash() == target.header_hash
+    """A replica that started from a checkpoint cannot compare an earlier round."""
+    row = replica.ledger.tables.rounds.get(target.number)
+    return row is not None and row.header.compute_hash() == target.header_hash

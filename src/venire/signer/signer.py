@@ -19,6 +19,7 @@ from venire.log.interface import LogError, LogRecord, LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.entries import Entry, LoggedEntry, Settle, Tick, decode_record, restrict_entry
 from venire.protocol.header import Header
+from venire.protocol.policy import Policy
 from venire.replica.messages import Announcement, Poll, Proposal, Query, Share, Status
 from venire.replica.peers import SIGNER_POLL_INTERVAL_S, InboundPeer
 from venire.replica.pools import VerifierPools
@@ -28,6 +29,7 @@ from venire.runtime import run_together
 from venire.signer.admission import Admission
 from venire.signer.clock import append_clock_readings, wait_for_confirmed_offset
 from venire.signer.config import SignerConfig, load_signer_keys
+from venire.signer.dropping import drop_archived_rounds, has_enough_archives
 from venire.signer.guard import HeaderGuard
 from venire.signer.trimming import vote_for_trims
 from venire.transport.messaging import encode_message
@@ -60,6 +62,7 @@ def _build_proposal(header: Header, entries: Iterable[LoggedEntry]) -> Proposal:
 
 class Signer(Replica):
     _poll_interval_s = SIGNER_POLL_INTERVAL_S
+    _has_outcome_index = False
 
     def __init__(self, config: SignerConfig, pools: VerifierPools, *, trust_data: bool) -> None:
         super().__init__(config, pools)
@@ -101,6 +104,9 @@ class Signer(Replica):
             has_new_store=self._admission.has_new_store,
         )
 
+    def may_omit_rounds(self, policy: Policy) -> bool:
+        return has_enough_archives(policy)
+
     def is_share_missing(self) -> bool:
         """A signer that the policy does not list yet needs no share."""
         try:
@@ -110,6 +116,9 @@ class Signer(Replica):
         except (ConfigError, InvalidFileError):
             return True
         return False
+
+    async def _adjust_history(self) -> None:
+        await drop_archived_rounds(self)
 
     def _get_subscription_position(self) -> int:
         # Reading the last applied record again detects a log that was rewound and rewritten.
@@ -121,6 +130,7 @@ class Signer(Replica):
             if record.position > self.ledger.position and not isinstance(entry, Tick):
                 # Earlier entries may still change the checks, but they seldom do.
                 self._start_checks(entry)
+                self.key_set.start_lookup(record.position, entry)
             await self._queue.put(_QueuedEntry(record.position, entry, payload, record.is_deferred))
 
     def _handle_announcement(self, gateway_name: str, entry: Settle) -> None:
@@ -161,16 +171,17 @@ class Signer(Replica):
             if is_deferred is None and self.ledger.header.rules_version >= 4:
                 # The signers of an upgraded member would cut other rounds.
                 raise LogError("rules version 4 needs a release after 0.4.0 at every log member")
-            is_valid = False
             if position > self.ledger.position:
                 is_valid = await self._validate_entry(entry)
+                new_entry = LoggedEntry(position, entry, is_valid, bool(is_deferred))
+                await self.key_set.prepare_entries([new_entry])
+            if position <= self.ledger.history_start.log_position:
+                continue
             if position <= self.ledger.position:
                 logged = self.ledger.tables.entries.get(position)
                 if logged is None or logged.entry not in (entry, restrict_entry(entry, 2, payload)):
                     raise LogContradictionError(self.ledger.header)
-            elif completed := self.ledger.apply_entry(
-                LoggedEntry(position, entry, is_valid, bool(is_deferred)), payload
-            ):
+            elif completed := self.key_set.apply_entry(new_entry, payload):
                 self.ledger.tables.buffer.flush()
                 header, proposals = completed.header, self._cut_proposals
                 proposals[header.round] = _build_proposal(header, completed.entries)
@@ -258,7 +269,9 @@ class Signer(Replica):
     def _send_shares(self, peer: InboundPeer) -> None:
         if peer.signed_round is None:
             return
-        oldest_round = self.signed_header.round - RESENT_ROUND_COUNT
+        oldest_round = max(
+            self.signed_header.round - RESENT_ROUND_COUNT, self.ledger.history_start.round
+        )
         start = max(peer.last_shared_round, peer.signed_round, oldest_round)
         stop = min(self._synced_round, peer.signed_round + SHARE_WINDOW_ROUND_COUNT)
         try:

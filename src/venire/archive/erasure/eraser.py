@@ -140,7 +140,7 @@ class Eraser:
     async def _wait_for_sweep(self) -> None:
         while True:
             await asyncio.sleep(_SWEEP_INTERVAL_S)
-            if self._follower.can_write():
+            if self._follower.can_write() and not self._follower.is_backfilling():
                 return
 
     async def _wait_for_preceding_gateways(self) -> None:

@@ -164,7 +164,10 @@ class AnswerReader:
         """Return the name that the entry's model had in the entry's round."""
         rounds, numbers = self._ledger.tables.rounds, range(self._ledger.header.round + 1)
         number = bisect_left(
-            numbers, accept_position, key=lambda item: rounds[item].header.log_position
+            numbers,
+            accept_position,
+            self._ledger.history_start.round,
+            key=lambda item: rounds[item].header.log_position,
         )
         policy = self._get_policy(rounds[number].header.epoch)
         return policy.get_model_name(self._get_model(accept_position))
@@ -195,7 +198,7 @@ class AnswerReader:
         proof = build_batch_proof(
             entry.evidence,
             self._manifests[entry.evidence.model_id],
-            draw=SignedHeader(draw_round.header, tables.signatures[location.round]),
+            draw=SignedHeader(draw_round.header, entry.randomness),
             commitments=draw_round.commitments,
             commitment_index=location.commitment_index,
         )

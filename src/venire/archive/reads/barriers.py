@@ -35,6 +35,8 @@ class LedgerReads:
         self._reads.setdefault(read.request_key, {})[caller, read.call_id] = read
         if self._answer_read(caller, read):
             return
+        # While backfilling, an appended key may have been bound before the checkpoint.
+        is_appended &= not self._follower.is_backfilling()
         if not (read.is_waiting and (is_appended or self.is_bound(read.request_key))):
             self._queue_barrier_read(caller, read)
 
@@ -94,6 +96,8 @@ class LedgerReads:
 
     def _find_answer(self, read: Read, is_after_barrier: bool) -> Answer | None:
         state = self._reader.get_state(read.request_key)
+        if state is not None or is_after_barrier:
+            self._follower.require_history(state)
         if state is None:
             if not is_after_barrier:
                 return None

@@ -23,6 +23,7 @@ def find_round(ledger: Ledger, position: int) -> int:
     return 1 + bisect_left(
         range(1, ledger.header.round + 1),
         position,
+        ledger.history_start.round,
         key=lambda number: ledger.tables.rounds[number].header.log_position,
     )
 
@@ -74,7 +75,17 @@ class PublicLog:
         return 1 + (header.round if kind == "rounds" else header.epoch)
 
     def _read_record(self, query: ReadLog, number: int) -> object:
-        tables = self._ledger.tables
+        tables, first_round = self._ledger.tables, self._ledger.get_first_round()
+        if (
+            query.kind == "evictions"
+            or (query.kind == "rounds" and number < first_round)
+            or (
+                query.kind == "epochs"
+                and self._follower.is_backfilling()
+                and not tables.epochs.get(number)
+            )
+        ):
+            self._follower.require_history()
         if query.kind == "rounds":
             public_round = tables.read_public_round(number)
             return redact_round(public_round) if query.is_redacted else public_round

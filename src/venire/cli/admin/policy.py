@@ -76,7 +76,9 @@ def upgrade_rules(
     unused invites, so their total is needed for the quorums to cover them.
     """
     policy = administrator.upgrade_rules(
-        rules_version=rules_version, issued_invite_count=issued_invite_count
+        rules_version=rules_version,
+        issued_invite_count=issued_invite_count,
+        report_progress=lambda message: click.echo(message, err=True),
     )
     if (tenants := administrator.tenants.import_files()) is not None:
         click.echo("The log now holds these tenants. Any gateway could edit them, so review them:")

@@ -1,0 +1,1 @@
+"""Starting a replica from a checkpoint. See journal/checkpoints.md."""

@@ -1,0 +1,223 @@
+"""An empty replica starts from a checkpoint, an archive backfills, and signers drop rounds."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.keys.networks import start_network
+from tests.keys.test_binding import repeat_bindings
+from tests.simulation.sockets import read_message_type
+from venire.feed.errors import ConflictError, UnavailableError, UnknownRequestError
+from venire.ledger.key_shards import RECORD_SIZE_BYTES
+from venire.protocol import bls
+from venire.replica.checkpoints import download, serving
+from venire.replica.messages import FetchRounds, Response
+from venire.transport.messaging import encode_message
+
+pytestmark = pytest.mark.usefixtures("short_intervals")
+
+OLD_IDS = [f"old-{index}" for index in range(30)]
+
+
+def _move_first_record(message):
+    records = bytearray(message.records)
+    records[RECORD_SIZE_BYTES - 1 : RECORD_SIZE_BYTES] = b"\xff"
+    return replace(message, records=bytes(records))
+
+
+# By the type of the message that it alters. None withholds the message.
+LIES = {
+    "other_signature": (
+        "CheckpointOffer",
+        lambda offer: replace(
+            offer, signed=replace(offer.signed, signature=bls.sign_message(1, b""))
+        ),
+    ),
+    "other_manifest": ("CheckpointOffer", lambda offer: replace(offer, manifest=b"\x80")),
+    "no_keys": (
+        "CheckpointOffer",
+        lambda offer: replace(offer, digest=replace(offer.digest, record_counts=(0,) * 4096)),
+    ),
+    "other_old_signature": (
+        "CheckpointOffer",
+        lambda offer: replace(offer, signatures=(offer.signatures[1], *offer.signatures[1:])),
+    ),
+    "empty_pages": ("Pages", lambda item: replace(item, pages=[b"\x80"] * len(item.pages))),
+    "missing_key": (
+        "KeyRecords",
+        lambda item: replace(item, records=item.records[RECORD_SIZE_BYTES:]),
+    ),
+    "other_position": ("KeyRecords", _move_first_record),
+    "endless_keys": ("KeyRecords", lambda item: replace(item, records=b"", next_start=b"")),
+    "silence": ("KeyRecords", lambda item: None),
+}
+
+
+@pytest.fixture
+def history(network, monkeypatch):
+    """Has requests before a sealed checkpoint. Its key set needs several parts and pages."""
+    monkeypatch.setattr(download, "_PART_RECORD_COUNT", 4)
+    monkeypatch.setattr(serving, "_PAGE_RECORD_COUNT", 3)
+    network.certify_requests(OLD_IDS)
+    network.append_rounds(160)
+    return network
+
+
+def block_backfill(network, name):
+    """Peers send no round before the checkpoint until the returned function is called."""
+
+    def filter_frame(source, destination, frame):
+        if source.name == name and read_message_type(frame) == "FetchRounds":
+            query = msgspec.msgpack.decode(frame[4:], type=FetchRounds)
+            if query.first_round <= network.read_history_start(name).round:
+                frame = encode_message(FetchRounds(1, 0))
+        return [(frame, 0.0)]
+
+    network.loop.frame_filters.append(filter_frame)
+    return lambda: network.loop.frame_filters.remove(filter_frame)
+
+
+def test_empty_signer_signs_from_a_checkpoint(history):
+    history.replace_disk("signer-0")
+    history.wait_until(lambda: history.read_history_start("signer-0").round > 0)
+    assert history.cluster.read_tables("signer-0").rounds.get(1) is None
+    history.loop.run_for(2)
+    for name in ("signer-1", "signer-2"):  # Every round now needs its share.
+        history.machines[name].process.is_paused = True
+    repeat_bindings(history)
+    history.certify_requests(["new"])
+    history.append_rounds(150)
+    for name in ("signer-1", "signer-2"):
+        history.machines[name].process.resume()
+    history.assert_guarantees()
+
+
+def test_empty_archive_serves_new_ids_and_defers_old_ones_until_its_backfill_ends(history):
+    unblock_backfill = block_backfill(history, "gateway-0")
+    history.replace_disk("gateway-0")
+    assert history.clients.wait_for_service(timeout_s=10)
+    assert history.read_history_start("gateway-0").round > 0
+    for text in (None, "text", "other"):
+        assert history.call_gateway("gateway-0", "old-0", text).error is UnavailableError
+    assert history.call_gateway("gateway-0", "never").error is UnavailableError
+    history.append_rounds(250)
+    history.loop.run_for(3)
+    assert history.read_history_start("signer-0").round == 0  # It blocks every drop.
+    unblock_backfill()
+    history.wait_until(lambda: history.read_history_start("gateway-0").round == 0, timeout_s=40)
+    history.assert_guarantees()
+    assert history.call_gateway("gateway-0", "old-0", "other").error is ConflictError
+    assert history.call_gateway("gateway-0", "never").error is UnknownRequestError
+    history.wait_until(lambda: history.read_history_start("signer-0").round > 0)
+
+
+@pytest.mark.parametrize("name", ["signer-0", "gateway-0"])
+def test_request_that_is_pending_at_the_checkpoint_gets_one_outcome(network, name):
+    nodes = network.cluster.list_machines("node")
+    for node in nodes:
+        node.process.is_paused = True
+    for request_id, deadline_ms in (("certified", 60_000), ("refused", 3_000)):
+        operation = network.call_gateway(
+            "gateway-1", request_id, "text", deadline_ms=deadline_ms, wait_ms=0
+        )
+        assert operation.get_status() == "pending"
+    network.append_rounds(160)
+    network.replace_disk(name)
+    network.wait_until(lambda: network.read_history_start(name).round > 0)
+    assert len(network.cluster.read_tables(name).open_accepts.list_keys()) == 2
+    network.loop.run_for(3)
+    for node in nodes:
+        node.process.resume()
+    network.assert_guarantees()
+    for request_id in ("certified", "refused"):
+        assert network.call_gateway("gateway-0", request_id).get_status() == request_id
+
+
+@pytest.mark.parametrize("lie", LIES)
+def test_one_honest_peer_suffices(history, lie):
+    def filter_frame(source, destination, frame):
+        if read_message_type(frame) != message_type:
+            return [(frame, 0.0)]
+        if source.name == "gateway-2":
+            return [(frame, 0.05)]  # Every lie arrives first.
+        lie_counts[0] += 1
+        altered = alter_message(msgspec.msgpack.decode(frame[4:], type=Response))
+        return [(encode_message(altered), 0.0)] if altered else []
+
+    (message_type, alter_message), lie_counts = LIES[lie], [0]
+    history.loop.frame_filters.append(filter_frame)
+    history.replace_disk("signer-0")
+    history.wait_until(lambda: history.read_history_start("signer-0").round > 0)
+    assert lie_counts[0] >= 6
+    repeat_bindings(history)
+    history.assert_guarantees()
+
+
+@pytest.mark.parametrize("name", ["signer-0", "gateway-0"])
+def test_power_loss_at_each_write_of_a_catch_up_loses_nothing(history, name):
+    """Each attempt starts from an empty disk, and continues from what the power loss leaves."""
+
+    def begin_write():
+        remaining_counts[0] -= 1
+        if remaining_counts[0] == 0:
+            machine.process.crash()
+        return machine.process.is_alive
+
+    def has_recovered():
+        is_complete = name == "signer-0" or not history.read_history_start(name).round
+        return is_complete and history.cluster.read_signed_round(name) > last_round
+
+    machine = history.machines[name]
+    for write_count in range(1, 15):
+        remaining_counts, last_round = [write_count], history.cluster.read_signed_round("gateway-1")
+        history.replace_disk(name)
+        process = machine.process
+        while process.is_alive:
+            for disk in (machine.store, machine.backfill_store, machine.key_disk):
+                disk.begin_operation = begin_write
+            history.loop.run_for(0.002)
+        history.restart_machine(name, loses_power=True)
+        history.wait_until(has_recovered, timeout_s=20)
+    repeat_bindings(history)
+    history.assert_guarantees()
+
+
+def test_two_archives_lose_their_disks_in_turn_after_the_signers_dropped_the_rounds(history):
+    history.append_rounds(160)
+    signer_names = [machine.name for machine in history.cluster.list_machines("signer")]
+    history.wait_until(lambda: all(history.read_history_start(name).round for name in signer_names))
+    for name in signer_names:
+        assert not list(history.cluster.read_tables(name).payloads.scan())
+    for name in ("gateway-0", "gateway-2"):
+        history.replace_disk(name)
+        history.wait_until(lambda name=name: history.read_history_start(name).round > 0)
+    history.assert_guarantees()
+
+
+def test_signers_keep_and_fetch_every_round_with_two_archives():
+    with start_network(gateway_count=2) as network:
+        network.append_rounds(330)
+        network.replace_disk("signer-0")
+        network.assert_guarantees()
+        for machine in network.cluster.list_machines("signer"):
+            assert network.read_history_start(machine.name).round == 0
+
+
+def test_checkpoint_does_not_bypass_a_signers_admission(history):
+    def record_shares(source, destination, frame):
+        if source.name == "signer-0" and read_message_type(frame) == "Share":
+            shares.append(frame)
+        return [(frame, 0.0)]
+
+    shares, paused = [], [history.machines[f"signer-{index}"].process for index in (1, 2)]
+    for process in paused:
+        process.is_paused = True
+    history.replace_disk("signer-0")
+    history.loop.frame_filters.append(record_shares)
+    history.wait_until(lambda: history.read_history_start("signer-0").round > 0)
+    history.loop.run_for(5)
+    assert shares == []
+    for process in paused:
+        process.resume()
+    history.wait_until(lambda: shares)
+    history.assert_guarantees()
