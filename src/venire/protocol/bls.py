@@ -29,6 +29,7 @@ Statement: TypeAlias = tuple[Sequence[bytes], bytes, bytes]
 _GENERATOR: Final = BlstP2Element.uncompress(G2Point().to_compressed_bytes())
 _G1_INFINITY: Final = BlstP1Element()
 _G2_INFINITY: Final = BlstP2Element()
+_ZERO_SIGNATURE: Final = bytes(_G1_INFINITY.compress())
 
 
 def _decode_uncached_key(public_key: bytes) -> BlstP2Element:
@@ -45,6 +46,8 @@ _decode_key: Final = lru_cache(maxsize=2**17)(_decode_uncached_key)
 
 
 def _decode_signature(signature: bytes) -> BlstP1Element:
+    if signature == _ZERO_SIGNATURE:  # Its subgroup check would take as long as any other's.
+        return _G1_INFINITY
     try:
         return BlstP1Element.uncompress(signature)
     except ValueError as error:
