@@ -12,6 +12,7 @@ import msgspec
 
 from venire.cli._cluster_options import (
     add_gateway_overrides_option,
+    add_rules_version_option,
     add_span_option,
 )
 from venire.cli._options import add_auditor_key_option
@@ -72,6 +73,7 @@ def command() -> None:
     help="Seconds of random-faults.",
 )
 @click.option("--seed", default=0, help="Chooses the processes and the random faults.")
+@add_rules_version_option
 @add_span_option
 @add_gateway_overrides_option
 @_add_output_option

@@ -37,6 +37,7 @@ class RunOptions:
     duration_s: float
     seed: int
     segments_per_committee: int | None
+    rules_version: int
     gateway_overrides: Sequence[str]
 
 
@@ -68,6 +69,7 @@ def record_scenario(
         gateway_count=requirements.gateway_count,
         log_member_count=requirements.log_member_count,
         segments_per_committee=options.segments_per_committee,
+        rules_version=options.rules_version,
         is_https=requirements.is_https,
     )
     with ExitStack() as mounts, ExitStack() as stack:
