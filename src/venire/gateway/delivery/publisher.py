@@ -30,7 +30,7 @@ from venire.transport.stripes import encode_stripes
 # This many of a task's caches can fail without delaying a checker: journal/caches.md.
 SPARE_CACHE_COUNT: Final = 3
 # A cache has failed a blob if half of its recipients, and at least this many, say so.
-_MIN_MISS_COUNT: Final = 5
+MIN_MISS_COUNT: Final = 5
 # A draw can make a dishonest fifth half of a blob's recipients, so a cache is excluded only once
 # the evidence of its failures sums to this: a chance of 2e-9. All of 13 recipients suffice for it.
 # Each further blob on the cache deducts a part, so rare bad draws never add up.
@@ -52,6 +52,7 @@ class Publication:
     data_stripe_count: int
     # Whether a beacon draws the recipients. Nodes that select themselves can exclude no cache.
     is_drawn: bool
+    index: int  # Counts the drawn blobs.
     recipient_count: int = 0
     fallback_count: int = 0  # Of the checkers that have asked the gateway instead.
     # The caches that each node may still report, in the order of its reference.
@@ -60,7 +61,7 @@ class Publication:
     miss_counts: Counter[Cache] = field(default_factory=Counter)
 
     def has_failed(self, cache: Cache) -> bool:
-        return self.miss_counts[cache] >= max(_MIN_MISS_COUNT, self.request_counts[cache] / 2)
+        return self.miss_counts[cache] >= max(MIN_MISS_COUNT, self.request_counts[cache] / 2)
 
     def compute_evidence(self, cache: Cache) -> float:
         """Return -ln of Chernoff's bound on the chance that dishonest nodes sent its reports."""
@@ -90,6 +91,7 @@ class Publisher:
         self.origin = BlobServer(CacheDescription(1, upload_mbit_s=10_000))
         self._tasks = BackgroundTasks()
         self._publications: dict[bytes, Publication] = {}  # By digest.
+        self._drawn_count = 0
         self.pool = CachePool(
             links,
             self._client,
@@ -127,7 +129,9 @@ class Publisher:
             stripe_digests=[sha256(stripe).digest() for stripe in stripes],
             data_stripe_count=data_stripe_count,
             is_drawn=is_drawn,
+            index=self._drawn_count,
         )
+        self._drawn_count += is_drawn
         for cache, digest, stripe in zip(caches, publication.stripe_digests, stripes, strict=True):
             self._store_stripe(cache, StoreBlob(digest, stripe, math.ceil(1000 * ttl_s)))
             cache.evidence = max(cache.evidence - _EVIDENCE_PER_BLOB * is_drawn, 0.0)
@@ -159,16 +163,19 @@ class Publisher:
                 if index in miss.stripe_indices:
                     self._record_miss(publication, cache)
 
-    def handle_fallback(self, publication: Publication, timeout_ms: float) -> None:
-        """Once most checkers have fallen back, name none of its caches until they have reported.
+    def handle_fallback(self, publication: Publication, timeout_ms: float) -> bool:
+        """Return whether this fallback completes a majority of the checkers.
 
-        That adds no back-off, because the uplink or the checkers may have been slow.
+        The caches are then suspended until the checkers have reported. That adds no back-off,
+        because the uplink or the checkers may have been slow.
         """
         publication.fallback_count += 1
-        if publication.fallback_count == max(_MIN_MISS_COUNT, publication.recipient_count // 2 + 1):
-            end_s = time.monotonic() + _REPORT_TIMEOUT_COUNT * timeout_ms / 1000
-            for cache in publication.caches:
-                cache.suspended_until_s = end_s
+        if publication.fallback_count != max(MIN_MISS_COUNT, publication.recipient_count // 2 + 1):
+            return False
+        end_s = time.monotonic() + _REPORT_TIMEOUT_COUNT * timeout_ms / 1000
+        for cache in publication.caches:
+            cache.suspended_until_s = end_s
+        return True
 
     def _record_miss(self, publication: Publication, cache: Cache) -> None:
         previous_evidence = publication.compute_evidence(cache)

@@ -11,9 +11,11 @@ from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.gateway.config import GatewayConfig
+from venire.gateway.delivery.circuit_breaker import CircuitBreaker
 from venire.gateway.delivery.links import Link, RelayConnection, deliver_frame, deliver_message
 from venire.gateway.delivery.models import ModelServer
 from venire.gateway.delivery.publisher import (
+    MIN_MISS_COUNT,
     SPARE_CACHE_COUNT,
     Publication,
     Publisher,
@@ -68,6 +70,7 @@ class TaskSender:
         self._budget = TokenBucket(tokens_per_second=rate, capacity=rate)
         self._publisher = Publisher(config, links)
         self._pool = self._publisher.pool
+        self._breaker = CircuitBreaker()
         self.get_failed_addresses = self._pool.get_failed_addresses
         self.set_reported_addresses = self._pool.set_reported_addresses
         self._model_server = ModelServer(config.model_directory, self._publisher, self._budget)
@@ -101,7 +104,7 @@ class TaskSender:
         )
 
     def count_usable_caches(self) -> int:
-        return len(self._pool.list_usable_caches())
+        return 0 if self._breaker.is_open else len(self._pool.list_usable_caches())
 
     def get_counts(self) -> dict[str, int]:
         """Return the totals of `GatewayStatus.delivery_counts`."""
@@ -112,7 +115,7 @@ class TaskSender:
 
     def prepare_inputs(self, task: Task, recipient_count: int) -> None:
         """Announce a task that will differ only in its ID, its times and its draw."""
-        if self._epoch.policy.caches and recipient_count:
+        if self._epoch.policy.caches and recipient_count and not self._breaker.is_open:
             self._publish_inputs(self._compress_inputs(task), recipient_count)
 
     def send_task(self, task: Task, public_keys: Iterable[bytes]) -> Delivery:
@@ -123,9 +126,14 @@ class TaskSender:
         )
         secrets = self._subscriptions.secrets
         cached_links = [link for link in links if link in secrets]
-        if not (cached_links and (publication := self._publish_inputs(task, len(cached_links)))):
+        breaker, now_s = self._breaker, time.monotonic()
+        is_probe = task.draw and len(cached_links) >= MIN_MISS_COUNT and breaker.is_probe_due(now_s)
+        is_allowed = cached_links and (is_probe or not breaker.is_open)
+        if not (is_allowed and (publication := self._publish_inputs(task, len(cached_links)))):
             self._send_directly(task, links)
             return Delivery([], 0.0, 1)
+        if is_probe:
+            breaker.start_probe(task.task_id, cached_links, now_s)
         is_forwarded = self._subscriptions.forward_stripes(publication, cached_links)
         timeout_ms = self._send_reference(task, publication, cached_links)
         self._send_directly(task, [link for link in links if link not in secrets])
@@ -142,7 +150,11 @@ class TaskSender:
     def handle_message(self, link: Link, message: messages.NodeMessage | None) -> bool:
         """Observe every event of a link, and return whether it concerns only this sender."""
         match message:
-            case messages.Vote() | messages.Acknowledgement():
+            case messages.Vote():
+                if self._breaker.is_open:
+                    self._breaker.record_vote(message.task_id, link)
+                return False
+            case messages.Acknowledgement():
                 return False
             case messages.Hello():
                 self._relays.add(link.relay)
@@ -189,8 +201,9 @@ class TaskSender:
 
     def _send_fallback(self, fallback: _Fallback, link: Link) -> None:
         task, now_ms = fallback.task, read_clock_ms()
-        if task.draw:
-            self._publisher.handle_fallback(fallback.publication, fallback.timeout_ms)
+        self._breaker.record_fallback(task.task_id, link)
+        if task.draw and self._publisher.handle_fallback(fallback.publication, fallback.timeout_ms):
+            self._breaker.record_failure(fallback.publication.index, time.monotonic())
         if now_ms < task.sent_ms + task.ttl_ms:
             self._counts["fallback_tasks"] += 1
             # The time that the caches took must not expire the task at its node.
