@@ -61,6 +61,7 @@ def parts(gateway, monkeypatch):
     parts.store.log.find_member_errors.return_value = {"log": None}
     parts.driver.statistics = gateway.statistics
     parts.driver.count_eligible_nodes.return_value = 24
+    parts.driver.count_members_by_state.return_value = {"offline": 0}
     parts.driver.executor.has_handled_round = True
     parts.driver.executor.detector.count_reported_nodes.return_value = 0
     parts.driver.executor.detector.count_required_nodes.return_value = 7

@@ -3,10 +3,12 @@
 from collections.abc import Collection, Iterable
 from typing import Final, Protocol
 
+from venire.clock import read_clock_ms
 from venire.feed.interface import Store
 from venire.feed.lease import NO_LEASE_DETAIL
 from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.gateway.driver import Driver
+from venire.gateway.monitoring.warm_up import WARM_UP_ERROR, WarmUp
 from venire.protocol.eligibility import compute_eligible_floor
 
 # Other processes of the child's kind respond, so the gateway may still certify requests.
@@ -28,6 +30,7 @@ class Health:
         self._store = store
         self._driver = driver
         self._is_draining = False
+        self._warm_up = WarmUp()
         self.update(beacon_pools=(), pools=(), relays=(), frontends=())
 
     def update(
@@ -103,7 +106,18 @@ class Health:
             return OLD_RULES_DETAIL
         if self.has_stalled_relay_or_verifier:
             return HUNG_CHILD_ERROR
-        return self._find_quorum_error(model_id)
+        return self._find_quorum_error(model_id) or self._find_warm_up_error()
+
+    def _find_warm_up_error(self) -> str | None:
+        if self._warm_up.is_active:
+            roster_size = len(self._store.get_epoch().roster)
+            self._warm_up.update(
+                connected_count=roster_size - self._driver.count_members_by_state()["offline"],
+                roster_size=roster_size,
+                has_serving_peer=bool(self._serving_peers),
+                now_ms=read_clock_ms(),
+            )
+        return WARM_UP_ERROR if self._warm_up.is_active else None
 
     def _find_quorum_error(self, model_id: bytes) -> str | None:
         epoch = self._store.get_epoch()
