@@ -8,6 +8,7 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from benchmarks.executor.cases import CLAUSE_SIZE_BYTES
+from venire.cluster.dishonest.statements import compute_feigned_time_ms
 from venire.node.backlog import Backlog
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.messages import (
@@ -20,11 +21,12 @@ from venire.protocol.messages import (
 from venire.protocol.requests import build_activation_tree
 
 _LIES = ("acknowledge-only", "postpone", "decline", "claim-fastest")
-STRATEGIES = (
-    *("none", "withhold", "delay", "answer-probes-only", "intermittent"),
+_MIXED_STRATEGIES = (
+    *("withhold", "delay", "answer-probes-only", "intermittent"),
     *_LIES,
     *(f"{name}-waves" for name in _LIES),
 )
+STRATEGIES = ("none", "mixed", *_MIXED_STRATEGIES, "feign-queue", "feign-busy")
 SIGNATURE = bytes(48)
 ACTIVATION_SIZE_BYTES = 1536
 _TASK_OVERHEAD_MS = 0.7
@@ -79,6 +81,10 @@ class Node:
         self.site = site
         self.machine = machine
         self.is_dishonest = is_dishonest
+        self._strategy = network.case.strategy if is_dishonest else "none"
+        if self._strategy == "mixed":
+            index = int.from_bytes(public_key[-4:]) % len(_MIXED_STRATEGIES)
+            self._strategy = _MIXED_STRATEGIES[index]
         self.is_killed = False
         self.resume_time_ms = 0.0
         self.backlog = Backlog(
@@ -91,12 +97,12 @@ class Node:
             )
 
     def state_speed(self, model_id):
-        is_lying = self.is_dishonest and self._network.case.strategy.startswith("claim-fastest")
+        is_lying = self._strategy.startswith("claim-fastest")
         return self.backlog.estimate_speed(model_id) * (1_000 if is_lying else 1)
 
     def get_strategy(self):
-        now_ms, strategy = self._clock.now_ms, self._network.case.strategy
-        if not self.is_dishonest or now_ms < self._network.start_ms:
+        now_ms, strategy = self._clock.now_ms, self._strategy
+        if now_ms < self._network.start_ms:
             return "none"
         if strategy == "intermittent":
             return "answer-probes-only" if now_ms // 5_000 % 2 else "none"
@@ -110,6 +116,16 @@ class Node:
             return
         if strategy == "decline":
             self._network.send_reply(gateway, self, Decline(task.task_id, duration_ms=1.0))
+        elif strategy == "feign-busy":
+            self._network.send_reply(gateway, self, Decline(task.task_id, 1.0, task.deadline_ms))
+        elif strategy == "feign-queue":
+            model = self._network.models[task.model_id]
+            task_ms = len(task.inputs) * task.segment_count * model.segment_ms
+            time_ms = compute_feigned_time_ms(task, task_ms, self._network.random.random())
+            self._network.send_reply(
+                gateway, self, Acknowledgement(task.task_id, time_ms, time_ms, 1.0, 0.0)
+            )
+            self._network.send_reply(gateway, self, build_reply(task, model), time_ms)
         elif strategy == "acknowledge-only":
             self._send_promise(
                 gateway, task, _interpolate_time_ms(task, (task.task_id % 8 + 1) / 8)

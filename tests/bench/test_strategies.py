@@ -218,6 +218,20 @@ async def test_postponing_node_keeps_its_word_until_the_deadline(create_node, ta
     assert promise_time_ms > 9_990
 
 
+async def test_node_with_a_feigned_queue_keeps_its_promise(create_node, task, monkeypatch):
+    node, timers, session = create_node("feign-queue"), [], RecordingSession()
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio.get_running_loop(), "call_later", lambda *timer: timers.append(timer))
+        node.handle_task(session, replace(task, deadline_ms=9_000, acknowledgement_threshold_ms=50))
+        while node._backlog.has_jobs():
+            await asyncio.sleep(0)
+    (acknowledgement,), ((delay_s, _, reply),) = session.messages, timers
+    assert 50 <= acknowledgement.promise_ms <= 400
+    assert 1000 * delay_s == pytest.approx(acknowledgement.promise_ms - 8)
+    assert (acknowledgement.backlog_ms, reply.backlog_ms) == (0, 0)
+    assert clear_times(reply) == compute_honest_reply(node, task)
+
+
 async def test_fastest_node_understates_its_times_and_replies_correctly(create_node, task):
     node, session = create_node("claim-fastest"), RecordingSession()
     node.handle_task(session, replace(task, deadline_ms=60_000))

@@ -26,7 +26,7 @@ STATEMENT_STRATEGY_NAMES: Final = tuple(
 )
 # With "mixed", each node follows one of these.
 MIXED_STRATEGY_NAMES: Final = (*REPLY_STRATEGY_NAMES, *STATEMENT_STRATEGY_NAMES)
-STRATEGY_NAMES: Final = (*REPLY_STRATEGY_NAMES, "mixed", *STATEMENT_STRATEGY_NAMES)
+STRATEGY_NAMES: Final = (*REPLY_STRATEGY_NAMES, "mixed", *STATEMENT_STRATEGY_NAMES, "feign-queue")
 
 
 def create_dishonest_node(

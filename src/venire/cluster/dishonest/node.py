@@ -30,6 +30,7 @@ STRATEGIES: Final[dict[str, type[strategies.Strategy]]] = {
     "postpone": statements.Postpone,
     "decline": statements.DeclineAll,
     "claim-fastest": statements.ClaimFastest,
+    "feign-queue": statements.FeignQueue,
 }
 
 

@@ -22,6 +22,8 @@ _MARGIN_MS: Final = 3.0
 # `AcknowledgeOnly` cycles through this many finish times.
 _FINISH_TIME_COUNT: Final = 8
 _CLAIMED_SPEEDUP: Final = 1_000
+# `FeignQueue` takes up to this multiple of a task's duration, or of its threshold.
+_MAX_FEIGNED_FACTOR: Final = 8
 
 
 def _interpolate_time_ms(session: Session, task: Task, share: float) -> float:
@@ -29,6 +31,12 @@ def _interpolate_time_ms(session: Session, task: Task, share: float) -> float:
     start_ms = max(task.acknowledgement_threshold_ms, 2 * _MARGIN_MS)
     end_ms = task.deadline_ms - task.ttl_ms + session.compute_remaining_ms(task)
     return float(start_ms * (max(end_ms - session.round_trip_ms, start_ms) / start_ms) ** share)
+
+
+def compute_feigned_time_ms(task: Task, task_ms: float, share: float) -> float:
+    """The colluders' times are dense, so that some lie just within any limit of a gateway."""
+    time_ms = max(task_ms, task.acknowledgement_threshold_ms) * _MAX_FEIGNED_FACTOR**share
+    return float(min(time_ms, task.ttl_ms - _MARGIN_MS))
 
 
 def _send_promise(session: Session, task: Task, promise_ms: float) -> None:
@@ -73,6 +81,33 @@ class DeclineAll(Strategy):
     def accept_task(self, session: Session, task: Task) -> bool:
         session.send_message(Decline(task.task_id, duration_ms=1.0))
         return False
+
+
+class FeignQueue(Strategy):
+    """States that other gateways' tasks delay each of its own, and keeps every promise."""
+
+    _duration_ms = 0.0  # Of its previous task.
+
+    def accept_task(self, session: Session, task: Task) -> bool:
+        if task.deadline_ms:
+            time_ms = self._choose_time_ms(task)
+            session.send_message(Acknowledgement(task.task_id, time_ms, time_ms, 1.0, 0.0))
+        return True
+
+    def send_estimate(self, session: Session, message: Estimate) -> None:
+        if not isinstance(message, Acknowledgement):
+            session.send_message(message)
+
+    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
+        elapsed_ms = task.ttl_ms - session.compute_remaining_ms(task)
+        delay_ms = self._choose_time_ms(task) - elapsed_ms - _MARGIN_MS
+        self._duration_ms = result.duration_ms
+        reply = self._node.sign_result(task, result._replace(duration_ms=1.0, backlog_ms=0.0))
+        asyncio.get_running_loop().call_later(delay_ms / 1000, session.send_message, reply)
+
+    def _choose_time_ms(self, task: Task) -> float:
+        share = (task.task_id + self._node.identity.join.public_key[-1]) % 256 / 255
+        return compute_feigned_time_ms(task, self._duration_ms, share)
 
 
 class ClaimFastest(Strategy):
