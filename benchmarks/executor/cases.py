@@ -166,6 +166,10 @@ CASES = {
         duration_s=45,
     ),
     "crashes": replace(_PEAK, crash_period_s=8, duration_s=40),
+    # The batches that a failover of the log holds back all draw at once.
+    "mass-failure": replace(
+        _PEAK, crash_period_s=20, stall_s=1.5, slowdown=1.5, warm_up_s=2, duration_s=12
+    ),
     "wide-area": replace(_offer_rate(_PEAK, 3_000), is_wide_area=True, uplink_mbit_s=400),
     "wide-area-peak": replace(_PEAK, is_wide_area=True),
     "noisy-tenant": _set_loads(_TWO_CORES, _OTHERS, replace(_NOISY, timeout_ms=2_000)),

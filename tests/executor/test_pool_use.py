@@ -45,6 +45,13 @@ def test_backlog_of_a_stall_drains_beside_another_tenant():
     assert max(results["large"][-2_000:]) < 1_000
 
 
+@pytest.mark.parametrize("strategy", ["mixed", "postpone"])
+def test_peak_is_certified_after_a_stall_in_which_a_third_of_the_nodes_crash(strategy):
+    case = replace(CASES["mass-failure"], node_count=1_000, duration_s=9, strategy=strategy)
+    _, results = run_case(case)
+    assert None not in results["interactive"]
+
+
 def test_overloaded_flow_is_rejected_on_arrival():
     network, _ = run_case(replace(CASES["noisy-tenant"], duration_s=10))
     waits_ms = [

@@ -32,6 +32,10 @@ _MAX_INDIVIDUAL_FAILURE_SHARE: Final = 2 / DISHONEST_DIVISOR
 # Each skip costs three or four further tasks, which lengthen the queues. So promises are awaited
 # twice as long while this share of the members is being skipped.
 _SKIP_BUDGET: Final = 0.05
+# A batch retains its texts while it holds a skipped member to a promise, so a later one is ignored.
+_MAX_PROMISE_MS: Final = 2 * latency.MIN_TTL_MS
+# The dishonest share of the smallest eligible set. Further misses are probably due to load.
+_MAX_UNRELIABLE_SHARE: Final = 1 / 3
 
 
 @dataclass(slots=True)
@@ -41,6 +45,7 @@ class _Promise:
     finish_time_ms: float  # As first stated.
     duration_ms: float
     end_time_ms: float = 0.0  # As last promised.
+    expected_time_ms: float = 0.0  # The finish time as last stated.
     acknowledgement_count: int = 0
 
 
@@ -95,6 +100,10 @@ class Check:
         # When each member got its task, and the same for those that neither replied nor expired.
         self.send_times_ms: dict[NodeRecord, float] = {}
         self._awaited: dict[NodeRecord, float] = {}
+        # The asked members on whose votes the plan does not count.
+        self._unreliable: set[NodeRecord] = set()
+        # By send time: the tail of the first members, and of each extension.
+        self._tails: dict[float, latency.VoteTail] = {}
         self._reply_counts: dict[NodeRecord, int] = {}
         self._promises: dict[NodeRecord, _Promise] = {}
         self._silent_count = 0  # Of the asked members, those that have sent nothing.
@@ -157,6 +166,8 @@ class Check:
         self._needs_members = False
         if not (nodes := self._choose_members()):
             return []
+        tail = latency.VoteTail() if self._initial_count else self._times.tail
+        self._tails.setdefault(now_ms, tail).task_count += len(nodes)
         if not self._initial_count:
             self._initial_count = len(nodes)
             self._times.response.task_count += len(nodes)
@@ -198,6 +209,7 @@ class Check:
         if promise.acknowledgement_count < MAX_ACKNOWLEDGEMENT_COUNT:
             promise.acknowledgement_count += 1
             promise.end_time_ms = now_ms + message.promise_ms
+            promise.expected_time_ms = now_ms + message.finish_ms
             self._scan_time_ms = min(self._scan_time_ms, promise.end_time_ms)
 
     def handle_reply(self, node: NodeRecord, reply: TaskReply, now_ms: float) -> Vote | None:
@@ -226,6 +238,7 @@ class Check:
             else:
                 self._record_response(node, now_ms, finish_ms=0.0, is_late=not was_awaited)
             self._record_duration(node, duration_ms)
+            self._tails[send_time_ms].add_sample(self._compute_service_time_ms(node, now_ms))
             if not was_awaited:
                 self._late_voters.add(node)
         if was_awaited and roots == self._claimed_roots:
@@ -264,6 +277,8 @@ class Check:
         """
         if not self._awaited:
             return
+        if self._quorum_signers is None:
+            self._hedge_stragglers(cutoff_ms)
         service_ms, finish_ms = self._estimate_service_ms(), self._compute_max_finish_ms()
         # Between two timeouts, the limits mostly fall by little.
         fall_ms = 2 * max(self._scan_service_ms - service_ms, 0)
@@ -272,11 +287,7 @@ class Check:
         self._scan_time_ms = math.inf
         self._scan_service_ms, self._scan_finish_ms = service_ms, finish_ms
         for node, send_time_ms in list(self._awaited.items()):
-            timeout_ms = latency.compute_timeout_ms(
-                service_ms,
-                round_trip_ms=self._detector.get_round_trip_ms(node),
-                round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
-            )
+            timeout_ms = self._compute_timeout_ms(node, service_ms)
             if promise := self._promises.get(node):
                 start_ms = min(promise.end_time_ms, send_time_ms + finish_ms)
             else:
@@ -288,15 +299,15 @@ class Check:
             del self._awaited[node]
             self._needs_members = True
             # Redundancy saves no time where silence shows long before any vote.
-            median_ms = self._times.finish.median_ms
-            if median_ms is not None and (promise or timeout_ms > median_ms):
-                self._detector.record_missing_votes(1)
+            if (median_ms := self._times.finish.median_ms) is not None:
+                self._record_miss(node, needs_redundancy=bool(promise) or timeout_ms > median_ms)
             if promise:
                 self._record_duration(node, now_ms - send_time_ms)
             if promise and promise.end_time_ms > start_ms:
                 # It is slow, and has kept its word so far.
-                end_ms = min(promise.end_time_ms, send_time_ms + self.task.ttl_ms) + timeout_ms
-                self._set_vote_deadline(node, max(end_ms, now_ms + timeout_ms))
+                end_ms = min(promise.end_time_ms, send_time_ms + self.task.ttl_ms)
+                if end_ms <= now_ms + _MAX_PROMISE_MS + self._load_ms + self._task_ms:
+                    self._set_vote_deadline(node, max(end_ms, now_ms) + timeout_ms)
             else:
                 self._record_timeout(node, timeout_ms, now_ms)
 
@@ -325,14 +336,51 @@ class Check:
     def _is_well_formed(self, reply: TaskReply) -> TypeGuard[Vote]:
         return isinstance(reply, Vote) and len(reply.inner_roots) == self.task.segment_count - 1
 
-    def _record_response(
-        self, node: NodeRecord, now_ms: float, *, finish_ms: float, is_late: bool
-    ) -> None:
-        service_time_ms = latency.compute_service_time_ms(
+    def _compute_service_time_ms(self, node: NodeRecord, now_ms: float) -> float:
+        return latency.compute_service_time_ms(
             now_ms - self.send_times_ms[node],
             round_trip_ms=self._detector.get_round_trip_ms(node),
             round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
         )
+
+    def _compute_timeout_ms(self, node: NodeRecord, service_ms: float) -> float:
+        return latency.compute_timeout_ms(
+            service_ms,
+            round_trip_ms=self._detector.get_round_trip_ms(node),
+            round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
+        )
+
+    def _hedge_stragglers(self, cutoff_ms: float) -> None:
+        """Stop counting on the members that are missing once the other votes have ceased.
+
+        A burst inflates the timeouts, which would outlast it by seconds: journal/recovery.md.
+        """
+        if (draw_end_ms := self._times.tail.estimate_end_ms()) == math.inf:
+            return
+        max_end_ms = draw_end_ms * self._compute_backoff(0)
+        margin_ms, ends_ms = latency.compute_margin_ms(self._task_ms), {}
+        for send_time_ms, tail in self._tails.items():
+            end_ms = min(tail.estimate_end_ms(), max_end_ms) + margin_ms
+            if send_time_ms + end_ms <= cutoff_ms:
+                ends_ms[send_time_ms] = end_ms
+        for node, send_time_ms in self._awaited.items() if ends_ms else ():
+            if send_time_ms not in ends_ms or node in self._unreliable:
+                continue
+            end_ms, promise = ends_ms[send_time_ms], self._promises.get(node)
+            # An extension would hardly beat a vote that is about due.
+            is_due = promise and abs(promise.expected_time_ms - cutoff_ms - end_ms / 2) <= end_ms
+            if (
+                not is_due
+                and send_time_ms + self._compute_timeout_ms(node, end_ms / 2) <= cutoff_ms
+            ):
+                self._record_miss(node, needs_redundancy=True)
+                self._unreliable.add(node)
+                self._needs_members = True
+
+    def _record_response(
+        self, node: NodeRecord, now_ms: float, *, finish_ms: float, is_late: bool
+    ) -> None:
+        service_time_ms = self._compute_service_time_ms(node, now_ms)
         self._silent_count -= 1
         if is_late:
             self._detector.record_late_response()
@@ -354,11 +402,16 @@ class Check:
         remaining_ms = self.task.deadline_ms - elapsed_ms
         if remaining_ms <= 0:
             return
-        self._detector.record_missing_votes(1)
+        self._record_miss(node, needs_redundancy=True)
         if isinstance(reply, Decline) and reply.backlog_ms + reply.duration_ms >= remaining_ms:
             self._record_duration(node, remaining_ms)
         else:
             self._detector.record_decline(node, now_ms)
+
+    def _record_miss(self, node: NodeRecord, *, needs_redundancy: bool) -> None:
+        if node not in self._unreliable:
+            self._detector.record_miss(node)
+            self._detector.record_missing_votes(needs_redundancy)
 
     def _record_timeout(self, node: NodeRecord, timeout_ms: float, now_ms: float) -> None:
         grace_ms = self._load_ms + self._fallback_times_ms.get(node, 0.0)
@@ -376,6 +429,9 @@ class Check:
         self._detector.set_vote_deadline(node, self.task.task_id, deadline_ms)
         self.grace_end_ms = max(self.grace_end_ms, deadline_ms)
 
+    def _count_expected_votes(self) -> int:
+        return len(self._awaited) - sum(map(self._awaited.__contains__, self._unreliable))
+
     def _compute_backoff(self, missing_count: int) -> float:
         """Return the factor on a timeout, which is the budget for extensions.
 
@@ -392,7 +448,7 @@ class Check:
             return max_service_ms
         # Acknowledgements that queue spread more than votes, since each waits only once for a core.
         median_ms = min(latency.MAX_SLOWDOWN * median_ms, self._times.finish.median_ms or 0.0)
-        factor = self._compute_backoff(min(self._silent_count, len(self._awaited)))
+        factor = self._compute_backoff(min(self._silent_count, self._count_expected_votes()))
         # A queue spreads the reply times. Without one, late nodes could raise the factor at will.
         factor *= 1 + (self._detector.timeout_factor - 1) * self._congestion
         service_ms = min(factor * median_ms, max(max_service_ms, median_ms))
@@ -402,7 +458,7 @@ class Check:
         """Return the longest time for which a promise is awaited."""
         if (median_ms := self._times.finish.median_ms) is None:
             return self.task.ttl_ms
-        factor = latency.MAX_SLOWDOWN * self._compute_backoff(len(self._awaited))
+        factor = latency.MAX_SLOWDOWN * self._compute_backoff(self._count_expected_votes())
         factor *= 1 + self._detector.failure_rate / _SKIP_BUDGET
         return min(factor * median_ms, self.task.ttl_ms)
 
@@ -431,8 +487,11 @@ class Check:
                     ineligible_members += [node] * node.is_reachable(model_id)
                     continue
                 chosen.append(node)
+                if not node.is_reliable() and len(self._unreliable) <= rank * _MAX_UNRELIABLE_SHARE:
+                    self._unreliable.add(node)
+                    continue
             elif node.state is NodeState.QUARANTINED or not (
-                node in votes or node in self._awaited
+                node in votes or (node in self._awaited and node not in self._unreliable)
             ):
                 continue
             signer_count += 1

@@ -32,6 +32,9 @@ _QUARANTINE_MS: Final = 3_600_000
 _MAX_PENALTY: Final = 2 + math.log2(_QUARANTINE_MS / _BASE_BACKOFF_MS)
 # Back-off, reports and load never take the eligible set below this multiple of the dishonest count.
 _MIN_ELIGIBLE_FACTOR: Final = 3
+# The weight of the latest task in a node's miss rate. Two misses in a row exceed the limit.
+_MISS_WEIGHT: Final = 0.3
+_MAX_MISS_RATE: Final = 0.4
 
 
 class NodeState(Enum):
@@ -78,6 +81,8 @@ class NodeRecord:
     is_member: bool = False
     connection: NodeConnection = NodeConnection(model_ids=(), invite_key=b"")
     penalty: float = 0.0
+    # The recent share of its tasks as a checker that got no timely vote, for whatever reason.
+    miss_rate: float = 0.0
     # When its back-off or its quarantine ends.
     release_time_ms: float = 0.0
     # When it last sent any message, and a timely vote.
@@ -87,6 +92,10 @@ class NodeRecord:
 
     def is_eligible(self, model_id: bytes) -> bool:
         return self.state is NodeState.ELIGIBLE and model_id in self.connection.model_ids
+
+    def is_reliable(self) -> bool:
+        """An unreliable member can be eligible, because the eligible set has a minimum size."""
+        return self.miss_rate <= _MAX_MISS_RATE
 
     def is_reachable(self, model_id: bytes) -> bool:
         return self.state is not NodeState.QUARANTINED and model_id in self.connection.model_ids
@@ -288,12 +297,16 @@ class FailureDetector:
 
     def record_timely_vote(self, record: NodeRecord, now_ms: float) -> None:
         record.vote_time_ms = now_ms
+        record.miss_rate *= 1 - _MISS_WEIGHT
         if record.penalty:
             record.penalty = max(record.penalty - 1 / VOTES_PER_PENALTY, 0.0)
         self._readmission_credit += 1 / _VOTES_PER_READMISSION
         self.failure_rate -= self.failure_rate / MAX_COMMITTEE_SIZE
         if self.timeout_factor > 1:
             self.timeout_factor -= 1 / VOTES_PER_PENALTY / _VOTES_PER_READMISSION
+
+    def record_miss(self, record: NodeRecord) -> None:
+        record.miss_rate += _MISS_WEIGHT * (1 - record.miss_rate)
 
     def record_late_response(self) -> None:
         self.timeout_factor = min(self.timeout_factor + 1 / VOTES_PER_PENALTY, MAX_SLOWDOWN)

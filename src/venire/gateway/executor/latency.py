@@ -25,6 +25,8 @@ MAX_SLOWDOWN: Final = 4
 ACKNOWLEDGEMENT_THRESHOLD_MS: Final = 32
 # The fewest samples whose median ignores an outlier.
 _SAMPLE_COUNT: Final = 3
+# More than the dishonest share of the smallest eligible set, and less than a mass failure leaves.
+_MIN_TAIL_SHARE: Final = 0.4
 # What fits the 10 packets of RFC 6928 once it is compressed. A connection is idle between tasks,
 # so each transfer is in slow start.
 _INITIAL_TCP_WINDOW_BYTES: Final = 17_500
@@ -78,12 +80,35 @@ class MedianTime:
             self.median_ms = self._times_ms[count - 1] * median_count / count
 
 
+@dataclass(slots=True)
+class VoteTail:
+    """The slowest vote so far among tasks that were sent together."""
+
+    task_count: int = 0
+    vote_count: int = 0
+    max_service_ms: float = 0.0
+
+    def add_sample(self, service_time_ms: float) -> None:
+        self.vote_count += 1
+        self.max_service_ms = max(self.max_service_ms, service_time_ms)
+
+    def estimate_end_ms(self) -> float:
+        """Return the service time at which the votes have ceased, so their queues have drained.
+
+        The more votes there are, the shorter the gaps between them.
+        """
+        if self.vote_count <= _MIN_TAIL_SHARE * self.task_count:
+            return math.inf
+        return self.max_service_ms * (1 + MAX_SLOWDOWN / math.sqrt(self.vote_count))
+
+
 @dataclass(frozen=True, slots=True)
 class DrawTimes:
     """The service times until each member's first message, and until the vote that it announces."""
 
     response: MedianTime = field(default_factory=MedianTime)
     finish: MedianTime = field(default_factory=MedianTime)
+    tail: VoteTail = field(default_factory=VoteTail)  # Without extensions.
 
 
 def compute_threshold_ms(task_ms: float, median_vote_ms: float) -> int:

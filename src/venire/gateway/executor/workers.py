@@ -69,6 +69,10 @@ class WorkerPool:
     def _iterate_candidates(self) -> Iterator[NodeRecord]:
         while self._candidates:
             yield self._candidates.pop()
-        members = self._detector.list_members(NodeState.ELIGIBLE)
+        members, unreliable = self._detector.list_members(NodeState.ELIGIBLE), []
         while members:
-            yield members.pop(self._random.randrange(len(members)))
+            if (node := members.pop(self._random.randrange(len(members)))).is_reliable():
+                yield node
+            else:
+                unreliable.append(node)
+        yield from unreliable
