@@ -35,8 +35,8 @@ class SlowMachine(Machine):
 
     @property
     def step_ms(self) -> float:
-        """Each step wakes a process, so a step of one request would dominate the real CPU time."""
-        return max(4 * self.segment_ms, super().step_ms)
+        """Each step wakes a process with cold CPU caches, so most tasks take a single one."""
+        return max(32 * self.segment_ms, super().step_ms)
 
     def compute_duration_ms(self, cpu_time_ms: float, execution_count: int) -> float:
         return max(execution_count * self.segment_ms, self.slowdown * cpu_time_ms)
