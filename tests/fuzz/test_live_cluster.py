@@ -136,6 +136,7 @@ async def test_node_port_survives_mutated_messages(cluster, is_admitted, seed):
         messages.Claim(1, bytes(1536), bytes(48)),
         messages.Vote(1, bytes(32), bytes(96)),
         messages.Decline(1),
+        messages.Acknowledgement(1, 50.0, 100.0, 10.0, 50.0),
     ]
     open_connection = partial(node.connect, is_admitted=is_admitted)
     await send_mutants(open_connection, samples if is_admitted else samples[:2], Random(seed))

@@ -1,11 +1,15 @@
 """Mutates the traffic of a simulated cluster, so that mutants reach handlers in valid states."""
 
+from collections import Counter
 from random import Random
 
+import msgspec
 import pytest
 
 from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message, mutate_record
 from tests.simulation.checks import check_agreement, check_answers, check_sanctions
+from tests.simulation.sockets import read_message_type
+from venire.protocol.messages import CancelTask
 from venire.transport.framing import encode_frame
 
 pytestmark = pytest.mark.parametrize("seed", SEEDS)
@@ -67,6 +71,27 @@ def test_messages_of_a_defective_gateway_stop_no_node(cluster, clients, seed):
     assert_continuous_service(cluster, clients)
     assert all(machine.process.is_alive for machine in cluster.list_machines("node"))
     assert mutants
+
+
+def test_mutated_acknowledgements_and_cancellations_stop_no_process(cluster, clients, seed):
+    def send_mutants(source, destination, frame):
+        """Follow each acknowledgement and each task with mutants that name its task."""
+        if read_message_type(frame) == "Task" and destination is node.process:
+            task_id = msgspec.msgpack.decode(frame[4:])[1]
+            message = msgspec.msgpack.encode(CancelTask(task_id))
+        elif read_message_type(frame) == "Acknowledgement" and source is node.process:
+            message = frame[4:]
+        else:
+            return [(frame, 0.0)]
+        counts[source.role] += 1
+        mutant = random.choice([message, mutate_message(message, random)])
+        return [(frame, 0.0), (encode_frame(mutant), random.expovariate(50))]
+
+    random, counts, node = Random(seed), Counter(), cluster.add_node(segment_ms=60)
+    cluster.loop.frame_filters.append(send_mutants)
+    assert_continuous_service(cluster, clients)
+    assert all(machine.process.is_alive for machine in cluster.machines.values())
+    assert counts["gateway"] and counts["node"]
 
 
 def test_hostile_log_records_disturb_no_replica(cluster, clients, seed):

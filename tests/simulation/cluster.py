@@ -19,6 +19,7 @@ from tests.simulation.storage import DiskStore, LogService
 from tests.support.connections import ScriptedConnection
 from tests.support.keys import NetworkKeys, NodeKeys
 from venire.cluster.dishonest import create_dishonest_node
+from venire.cluster.slow_machine import SlowMachine
 from venire.gateway.config import GatewayConfig
 from venire.gateway_launcher import run_gateway
 from venire.ledger.schema import Tables
@@ -51,11 +52,13 @@ class Machine:
     strategy: str | None = None
 
 
-def _run_node(config, strategy, switch_path):
+def _run_node(config, strategy, switch_path, node_machine):
     if strategy is None:
-        node = Node(config)
+        node = Node(config, node_machine)
     else:
-        node = create_dishonest_node(config, strategy, switch_path=switch_path)
+        node = create_dishonest_node(
+            config, strategy, switch_path=switch_path, machine=node_machine
+        )
     CURRENT_PROCESS.get().start_service(node.run())
 
 
@@ -121,7 +124,10 @@ class SimulatedCluster:
         process.exit_listeners.append(check_exit)
         process.call_soon(machine.run_program)
 
-    def add_node(self, strategy=None, *, replaced=None, node_keys=None, **config_fields):
+    def add_node(
+        self, strategy=None, *, replaced=None, node_keys=None, segment_ms=0, **config_fields
+    ):
+        """Without `segment_ms`, its tasks take no time, so it acknowledges none."""
         node_keys = node_keys or self.keys.create_node(replaced=replaced)
         name = f"node-{len(self.list_machines('node'))}"
         identity = Identity(
@@ -138,7 +144,8 @@ class SimulatedCluster:
             niceness=0,
             **config_fields,
         )
-        program = partial(_run_node, config, strategy, self.switch_path)
+        node_machine = SlowMachine(segment_ms=segment_ms, slowdown=1) if segment_ms else None
+        program = partial(_run_node, config, strategy, self.switch_path, node_machine)
         return self._add_machine(name, "node", program, node_keys=node_keys, strategy=strategy)
 
     def open_store(self, process, directory):

@@ -31,7 +31,7 @@ FAULT_NAMES = (
 )
 # The trimming rule leaves three honest copies of a trimmed round in a network with one gateway.
 _MAX_LOST_DISK_COUNT = 2
-_TASK_MESSAGE_TYPES = ("Task", "Claim", "Vote", "Decline")
+_TASK_MESSAGE_TYPES = ("Task", "CancelTask", "Acknowledgement", "Claim", "Vote", "Decline")
 
 
 class FaultInjector:

@@ -31,6 +31,7 @@ class Scenario:
     gateway_count: int = 3
     light_gateway_count: int = 0  # In addition to `gateway_count`.
     strategy: str | None = None
+    segment_ms: float = 0.0  # Per request, on the fastest of three kinds of node.
     mean_latency_s: float = 0.002
     epoch_duration_ms: int = 400
     max_commits_per_second: int = 5_000
@@ -118,7 +119,10 @@ def run_scenario(scenario):
     ):
         loop, clients, monitor = cluster.loop, Clients(cluster), ShareMonitor(cluster)
         for index in range(scenario.node_count):
-            cluster.add_node(scenario.strategy if index % 5 == 4 else None)
+            cluster.add_node(
+                scenario.strategy if index % 5 == 4 else None,
+                segment_ms=scenario.segment_ms * (1 + index % 3),
+            )
         stalls = []
         if scenario.has_warm_up and not clients.wait_for_service(timeout_s=RECOVERY_TIMEOUT_S):
             stalls.append(f"no service after the start: {clients.history[-1]}")
