@@ -7,7 +7,7 @@ the ledger itself, which a replay would only reproduce.
 import multiprocessing
 from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing, nullcontext
+from contextlib import ExitStack, closing, nullcontext
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from types import SimpleNamespace
@@ -39,6 +39,7 @@ from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 from venire.protocol.policy import Genesis
 from venire.protocol.quorum import compute_dishonest_count
+from venire.replica.keys.local import LocalKeySet
 
 
 class AuditReport(NamedTuple):
@@ -73,8 +74,10 @@ def audit_log(
         closing(RocksStore(state_directory / "checkers")) as checker_store,
         ProcessPoolExecutor(process_count, context) as parallel_executor,
         ProcessPoolExecutor(1, context) as outcome_executor,
+        ExitStack() as stack,
     ):
         ledger = PublicLedger(genesis, deferred_store := DeferredStore(ledger_store))
+        key_set = stack.enter_context(closing(LocalKeySet(ledger, state_directory / "keys")))
         jobs = JobQueue(
             genesis.beacon_key,
             parallel_executor=parallel_executor,
@@ -83,7 +86,7 @@ def audit_log(
             state_directory=state_directory,
             max_job_count=4 * process_count,
         )
-        auditor = _Auditor(ledger, jobs, WriteBuffer(checker_store), load_epoch_record)
+        auditor = _Auditor(ledger, key_set, jobs, WriteBuffer(checker_store), load_epoch_record)
         auditor.load_state(state_directory)
         for public_round in rounds:
             try:
@@ -112,11 +115,13 @@ class _Auditor:
     def __init__(
         self,
         ledger: PublicLedger,
+        key_set: LocalKeySet,
         jobs: JobQueue,
         checker_buffer: WriteBuffer,
         load_epoch_record: Callable[[int], EpochRecord | None],
     ) -> None:
         self._ledger = ledger
+        self._key_set = key_set
         self._jobs = jobs
         self._checker_buffer = checker_buffer
         self._published_epochs = EpochHistory(load_epoch_record)
@@ -144,6 +149,8 @@ class _Auditor:
         # A redacted round does not write them.
         self._ledger.tables.counters[0] = self._ledger.counters
         self._ledger.tables.buffer.flush()
+        if self.coverage.last_complete_round == self._ledger.header.round:
+            self._key_set.save()
 
     def check_round(self, public_round: PublicRound) -> None:
         header, previous, tables = public_round.header, self._ledger.header, self._ledger.tables
@@ -174,7 +181,7 @@ class _Auditor:
             complete = LoggedEntry(
                 logged.position, logged.entry, logged.is_valid, logged.is_deferred
             )
-            if completed := self._ledger.apply_entry(complete, b""):
+            if completed := self._key_set.apply_entry(complete, b""):
                 _compare_headers(public_round.header, completed.header)
                 return completed
         raise VerificationError("the entries do not complete a round")

@@ -83,11 +83,15 @@ class KeyDatabase:
             # Unless the column family is named, rocksdict reopens it without its filter.
             self._database = Rdict(path, options, {"default": options})
 
+    def close(self) -> None:
+        """RocksDB flushes the memtable once the last reference to the database is gone."""
+        self._executor.submit(int).result()
+        vars(self).pop("_database", None)
+
     def clear(self) -> None:
         """Open an empty database. After an interruption, the rest still opens as corrupt."""
         (marker_path := self._directory / CORRUPTION_MARKER_NAME).touch()
-        self._executor.submit(int).result()
-        vars(self).pop("_database", None)
+        self.close()
         shutil.rmtree(self._directory / _DATABASE_DIRECTORY_NAME, ignore_errors=True)
         marker_path.unlink()
         self.open()

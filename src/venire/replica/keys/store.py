@@ -97,7 +97,9 @@ class KeyStore:
         self, batches: Sequence[KeyBatch], position: int, is_checkpoint: bool
     ) -> KeyProgress:
         """`batches` holds all that was bound since the last call, through the signed `position`."""
-        assert self._position < min([position, *(batch.position for batch in batches)])
+        assert self._position <= position and all(
+            self._position < item.position for item in batches
+        )
         self._database.put_rows(
             (batch.prefixes, encode_position(batch.position)) for batch in batches
         )
