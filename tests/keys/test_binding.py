@@ -86,6 +86,20 @@ def test_damaged_key_set_is_rebuilt_before_it_is_used(network, name, damage):
     repeat_bindings(network)
     network.wait_until(lambda: not process.is_alive)
     network.assert_guarantees()
+    assert network.read_history_start(name).is_replicated  # It has kept its store.
+
+
+def test_signers_that_all_lose_their_key_sets_wait_for_an_archives(network):
+    network.certify_requests([f"early-{index}" for index in range(8)])
+    network.append_rounds(260)
+    signers = network.cluster.list_machines("signer")
+    network.wait_until(lambda: all(network.read_history_start(item.name).round for item in signers))
+    for machine in network.cluster.list_machines("gateway", "signer"):
+        machine.process.crash()
+        machine.key_disk = KeyDisk()
+        network.restart_machine(machine.name, loses_power=True)
+    repeat_bindings(network)
+    network.assert_guarantees()
 
 
 def test_agreement_check_detects_a_key_set_that_forgets(network, monkeypatch):

@@ -23,7 +23,6 @@ from venire.cluster.slow_machine import SlowMachine
 from venire.gateway.config import GatewayConfig
 from venire.gateway_launcher import run_gateway
 from venire.ledger.schema import Tables
-from venire.ledger.store_errors import CORRUPTION_MARKER_NAME, CorruptStoreError
 from venire.log.config import LogClientConfig
 from venire.node.config import Identity, NodeConfig
 from venire.node.node import MembershipEndedError, Node
@@ -157,9 +156,6 @@ class SimulatedCluster:
             return DiskStore()
         machine = self.machines[process.name]
         name = "store" if directory.name == STORE_DIRECTORY_NAME else "backfill_store"
-        if (directory / CORRUPTION_MARKER_NAME).exists():
-            setattr(machine, name, DiskStore())
-            raise CorruptStoreError(f"the store in {directory} is marked as corrupt")
         getattr(machine, name).begin_operation = process.begin_operation
         process.exit_listeners.append(detach_store)
         return getattr(machine, name)

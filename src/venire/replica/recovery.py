@@ -14,10 +14,10 @@ from pathlib import Path
 from typing import Final, NoReturn
 
 from venire.errors import VenireError
-from venire.files import create_directory, sync_directory
+from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore, delete_store_files, lock_directory, move_store_files
-from venire.ledger.store_errors import CORRUPTION_MARKER_NAME, CorruptStoreError
+from venire.ledger.store_errors import CorruptStoreError
 from venire.protocol.policy import Genesis
 from venire.replica.checkpoints.backfill import adopt_backfilled_store
 from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME
@@ -43,11 +43,6 @@ def open_ledger(
         adopt_backfilled_store(data_directory / STORE_DIRECTORY_NAME)
         load_ledger = partial(Ledger, genesis, has_outcome_index=has_outcome_index)
         return _open_or_replace_store(load_ledger, data_directory)
-
-
-def mark_corrupt_store(data_directory: Path, error: CorruptStoreError) -> None:
-    create_directory(directory := data_directory / STORE_DIRECTORY_NAME, mode=0o700)
-    (directory / CORRUPTION_MARKER_NAME).write_text(str(error))
 
 
 def _open_or_replace_store(

@@ -28,11 +28,11 @@ from venire.protocol.threshold import recover_signatures
 from venire.replica import messages, recovery
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
 from venire.replica.checkpoints import serving
-from venire.replica.checkpoints.start import start_from_checkpoint
+from venire.replica.checkpoints.start import restore_key_set, start_from_checkpoint
 from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.disk_forecast import DiskForecast
 from venire.replica.gaps import fill_payload_gaps
-from venire.replica.keys.key_set import KeySet, MissingKeysError
+from venire.replica.keys.key_set import KeySet
 from venire.replica.maintenance import StoreMaintenance
 from venire.replica.messages import Proposal, Status
 from venire.replica.peers import POLL_INTERVAL_S, STALL_TIMEOUT_S, InboundPeer, PeerMesh
@@ -164,8 +164,6 @@ class Replica(ABC):
             restart_cause = error if recovery.has_free_space(self._data_directory) else None
             raise
         except (CorruptStoreError, recovery.RestartRequiredError) as error:
-            if isinstance(error, MissingKeysError):
-                recovery.mark_corrupt_store(self._data_directory, error)
             restart_cause = error
             raise
         finally:
@@ -270,7 +268,9 @@ class Replica(ABC):
         for index, stored in enumerate(rounds):
             if (
                 stored.header.round - 1 == self.signed_header.round == self.ledger.header.round
-                and len(rounds) - index >= _MIN_INSTALLED_ROUND_COUNT
+                and (
+                    len(rounds) - index >= _MIN_INSTALLED_ROUND_COUNT or self.key_set.is_blocking()
+                )
                 and not self.is_current()
             ):
                 self.key_set.discard_open_round()
@@ -333,6 +333,7 @@ class Replica(ABC):
         peer.is_transfer_pending = False
 
     async def _manage_history(self) -> None:
+        await restore_key_set(self, min_round_count=self._min_skipped_round_count)
         await start_from_checkpoint(self, min_round_count=self._min_skipped_round_count)
         await self._adjust_history()
 

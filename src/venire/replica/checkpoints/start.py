@@ -1,8 +1,9 @@
-"""Starts a nearly empty replica from a peer's checkpoint, instead of replaying the history."""
+"""Starts a nearly empty replica, or a lost key set, from a checkpoint instead of the history."""
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from typing import Final, Protocol
 
 from venire.ledger.checkpoints import decode_page
@@ -11,6 +12,7 @@ from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Tables
 from venire.ledger.store import NullStore
 from venire.protocol.epochs import EpochHistory
+from venire.protocol.header import Header
 from venire.protocol.policy import Policy
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
 from venire.replica.checkpoints import download
@@ -27,6 +29,7 @@ _RETRY_INTERVAL_S: Final = 1.0
 
 class _Receiver(Protocol):
     ledger: Ledger
+    signed_header: Header
     key_set: KeySet
     peers: PeerMesh
     pools: VerifierPools
@@ -62,9 +65,7 @@ async def start_from_checkpoint(receiver: _Receiver, *, min_round_count: int) ->
 async def _try_checkpoint(receiver: _Receiver, min_round_count: int) -> bool:
     """Return False if a later attempt may succeed."""
     min_round = receiver.ledger.header.round + min_round_count
-    peers = receiver.peers.get_live_peers().values()
-    sources = [peer for peer, status in peers if status.checkpoint_round >= min_round]
-    offer = await download.fetch_offer(sources, receiver.pools.general, receiver.ledger)
+    offer = await _fetch_offer(receiver, min_round=min_round)
     if offer is None or offer.signed.header.round - SIGNATURE_LAG_ROUND_COUNT < min_round:
         return False
     with receiver.catch_up.pause_fetches():
@@ -81,19 +82,53 @@ async def _download_checkpoint(receiver: _Receiver, offer: CheckpointOffer) -> b
     header = tables.rounds[tables.counters[0].round].header
     if not receiver.may_omit_rounds(EpochHistory(tables.epochs.get).get_epoch(header.epoch).policy):
         return True
-    fields = {"round": header.round, "key_count": sum(offer.digest.record_counts)}
-    logger.info("fetching a checkpoint", extra=fields)
+    async with _import_keys(receiver, offer, header.log_position):
+        # The log may have brought the ledger as far meanwhile.
+        if receiver.ledger.header.round < header.round:
+            receiver.install_checkpoint(offer, pages)
+    logger.info("started from a checkpoint", extra={"round": header.round})
+    return True
+
+
+async def restore_key_set(receiver: _Receiver, *, min_round_count: int) -> None:
+    """Fetch a lost key set, unless the stored rounds fill it first. Fetching is 10 times faster."""
+    ledger, key_set = receiver.ledger, receiver.key_set
+    is_long = ledger.history_start.round or ledger.header.round >= min_round_count
+    if not (is_long and ledger.checkpoints.rows and await key_set.is_lost()):
+        return
+    while not key_set.is_filled:
+        await sleep_aligned(FETCH_DELAY_S)
+        offer = await _fetch_offer(receiver, min_round=min(ledger.checkpoints.rows))
+        number = offer.signed.header.round - SIGNATURE_LAG_ROUND_COUNT if offer else 0
+        row = ledger.checkpoints.rows.get(number)
+        if (
+            offer
+            and row
+            and key_set.position < row.log_position <= receiver.signed_header.log_position
+        ):
+            async with _import_keys(receiver, offer, row.log_position):
+                return
+
+
+async def _fetch_offer(receiver: _Receiver, *, min_round: int) -> CheckpointOffer | None:
+    peers = receiver.peers.get_live_peers().values()
+    sources = [peer for peer, status in peers if status.checkpoint_round >= min_round]
+    return await download.fetch_offer(sources, receiver.pools.general, receiver.ledger)
+
+
+@asynccontextmanager
+async def _import_keys(
+    receiver: _Receiver, offer: CheckpointOffer, position: int
+) -> AsyncIterator[None]:
+    """The key set does not follow the ledger within the context."""
+    logger.info("fetching the key set", extra={"key_count": sum(offer.digest.record_counts)})
     async with receiver.key_set.replace_store() as import_shards:
         keys = await download.fetch_keys(
             receiver.peers,
             receiver.pools.general,
             offer.digest,
-            position=header.log_position,
+            position=position,
             stage_rows=receiver.key_set.worker.stage_rows,
         )
-        await import_shards(*keys, header.log_position)
-        # The log may have brought the ledger as far meanwhile.
-        if receiver.ledger.header.round < header.round:
-            receiver.install_checkpoint(offer, pages)
-    logger.info("started from a checkpoint", extra=fields)
-    return True
+        await import_shards(*keys, position)
+        yield

@@ -14,7 +14,6 @@ from typing import Any, Final, NamedTuple
 from venire.ledger.key_shards import SHARD_COUNT, ShardChain, get_shard_start
 from venire.ledger.keys import KeyBatch, KeyOverlay, build_key_batch, select_key_batches
 from venire.ledger.ledger import CompletedRound, Ledger
-from venire.ledger.store_errors import CorruptStoreError
 from venire.protocol.entries import Accept, Entry, LoggedEntry
 from venire.protocol.header import Header
 from venire.replica.keys.store import KeyProgress, KeyStore
@@ -32,10 +31,6 @@ _COMMIT_INTERVAL_S: Final = 1.0
 _SAVE_INTERVAL_S: Final = 60.0
 _SCRUB_INTERVAL_S: Final = 2.0
 _SCRUB_ROW_COUNT: Final = 4096
-
-
-class MissingKeysError(CorruptStoreError):
-    """The key set is lost or old, and the store lacks the rounds from which to fill it."""
 
 
 class _Lookup(NamedTuple):
@@ -66,6 +61,7 @@ class KeySet:
         self._evicted_position = 0
         # The files may hold the state of this position, and of no later one.
         self.saved_position = 0
+        self._first_position = 0  # When the store was opened.
         self._is_open = False
         # Whether the set has reached the ledger. Before version 4, it then stays a second behind.
         self.is_filled = False
@@ -135,9 +131,12 @@ class KeySet:
             if len(self._overlay) >= 2 * _STEP_KEY_COUNT or self._find_next_checkpoint():
                 self._work_event.set()
 
+    def is_blocking(self) -> bool:
+        """Return whether the rules need the set, and it lacks keys of the completed rounds."""
+        return self._is_required() and not self._is_complete()
+
     async def wait_until_complete(self) -> None:
-        """Return once the set holds every key of the completed rounds, if the rules need it."""
-        while self._is_required() and not self._is_complete():
+        while self.is_blocking():
             await self._wait_for_progress()
 
     @asynccontextmanager
@@ -152,13 +151,21 @@ class KeySet:
                 await self.worker.submit(KeyStore.import_shards, rows, chains, position)
             )
 
-        while not self._is_open:
-            await self._wait_for_progress()
+        await self._wait_until_open()
         async with self._lock:
             self._is_open = self.is_filled = False
             self.position, self.progress = 0, KeyProgress(0, 0, {})
             await self.worker.submit(KeyStore.clear)
             yield import_shards
+
+    async def is_lost(self) -> bool:
+        """Return whether the set was opened empty, or too old for the stored rounds to fill it."""
+        await self._wait_until_open()
+        return self._first_position < max(self._ledger.history_start.log_position, 1)
+
+    async def _wait_until_open(self) -> None:
+        while not self._is_open:
+            await self._wait_for_progress()
 
     def _is_required(self) -> bool:
         return self._ledger.header.rules_version >= KEY_SET_RULES_VERSION
@@ -184,13 +191,8 @@ class KeySet:
 
     async def _follow_ledger(self) -> None:
         max_position = self._get_signed_header().log_position
-        progress = await self.worker.submit(KeyStore.open, max_position)
-        if progress.position < (start := self._ledger.history_start).log_position:
-            raise MissingKeysError(
-                f"the key set ends at log position {progress.position}, but the stored rounds "
-                f"start after position {start.log_position}"
-            )
-        self._adopt_store(progress)
+        self._adopt_store(await self.worker.submit(KeyStore.open, max_position))
+        self._first_position = self.position
         await run_together(self._update_store(), self._scrub_store())
 
     def _adopt_store(self, progress: KeyProgress) -> None:
@@ -218,6 +220,8 @@ class KeySet:
     async def _fill_step(self) -> bool:
         """Insert the keys of stored entries. Return whether more of them remain."""
         last_position = self._ledger.header.log_position
+        if self.position < self._ledger.history_start.log_position:
+            return False  # Only `replace_store` can fill it.
         if self.position < last_position:
             rows = self._ledger.tables.entries.scan(range(self.position + 1, last_position + 1))
             batches, position = _read_step(logged for _, logged in rows)
