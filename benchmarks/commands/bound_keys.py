@@ -47,7 +47,8 @@ class KeySetWriter:
     def __init__(self, directory, ledger, pool, *, extra_key_count):
         directory.mkdir(parents=True)
         self._directory, self._ledger = directory, ledger
-        self._store = KeyStore(KeyDatabase(directory), ledger.network_id)
+        self._database = KeyDatabase(directory)
+        self._store = KeyStore(self._database, ledger.network_id)
         self._store.open(0)
         if extra_key_count:
             position = ledger.header.log_position
@@ -60,7 +61,7 @@ class KeySetWriter:
         """Cover every signed round, and copy the set. The copies share their table files."""
         self._commit_keys(self._ledger.header.log_position)
         self._store.save_state(self._ledger.checkpoints.list_positions())
-        del self._store  # This closes the database.
+        self._database.close()
         for output_directory in output_directories:
             shutil.copytree(self._directory, output_directory, copy_function=_link_or_copy)
 

@@ -116,6 +116,9 @@ class BatchFactory:
             sign_segment(self._keys, evidence, index, None, [worker.public_key])
             for index, worker in enumerate(self._workers)
         )
+        if self._keys.genesis.policy.rules_version >= 4:
+            signatures = (bls.sum_signatures(signatures),)
+            evidence = replace(evidence, worker_signatures=signatures, aggregates=(b"",))
         records = [
             (
                 leaves
@@ -193,7 +196,14 @@ def build_accept(ledger, gateway, fields):
     [model_id] = ledger.membership.epoch.manifests
     first_ms = ledger.time_ms + 10_000
     deadlines_ms = tuple(range(first_ms, first_ms + len(fields["request_keys"])))
-    return entries.Accept(gateway=gateway, model_id=model_id, deadlines_ms=deadlines_ms, **fields)
+    fields = fields | {"gateway": gateway, "model_id": model_id, "deadlines_ms": deadlines_ms}
+    if ledger.header.rules_version < 4:
+        return entries.Accept(**fields)
+    count = len(deadlines_ms)
+    fields["admitted_positions"] = (ledger.header.log_position,) * count
+    return entries.Bind(
+        **fields, tenant_tags=bytes(requests.TENANT_TAG_SIZE_BYTES * count), billing=b""
+    )
 
 
 def build_settle(keys, ledger, draw_header, evidence, fields):
@@ -208,8 +218,12 @@ def build_settle(keys, ledger, draw_header, evidence, fields):
         voters = [members[rank] for rank in ranks]
         aggregates.append(sign_segment(keys, evidence, index, draw, voters))
     bitmaps = (encode_bitmap(ranks),) * SEGMENT_COUNT
-    evidence = replace(evidence, bitmaps=bitmaps, aggregates=tuple(aggregates))
-    return entries.Settle(evidence=evidence, randomness=draw.randomness, **fields)
+    if ledger.header.rules_version < 4:
+        evidence = replace(evidence, bitmaps=bitmaps, aggregates=tuple(aggregates))
+        return entries.Settle(evidence=evidence, randomness=draw.randomness, **fields)
+    evidence = replace(evidence, bitmaps=bitmaps, aggregates=(bls.sum_signatures(aggregates),))
+    fields = fields | {"draw_position": draw_header.log_position}
+    return entries.Certify(evidence=evidence, randomness=draw.randomness, **fields)
 
 
 async def advance_log(cluster, position, record):
@@ -308,7 +322,7 @@ def write_history(
 @click.argument("directory", type=Path)
 @click.option("--answers", "answer_count", default=1_000_000)
 @click.option("--batch-size", type=click.IntRange(4, MAX_BATCH_SIZE), default=20)
-@click.option("--nodes", "node_count", type=click.IntRange(512), default=4000)
+@click.option("--nodes", "node_count", type=click.IntRange(20), default=4000)
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")
 @click.option("--strategy", help="That of the dishonest fifth of the node processes.")
 @click.option("--processes", "process_count", default=3)

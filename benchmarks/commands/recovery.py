@@ -1,0 +1,171 @@
+"""Times the recovery of empty replicas from a checkpoint, and the load that a key set carries.
+
+python -m benchmarks.commands.history DIR --rules-version 4 --extra-keys N [--strategy mixed]
+python -m benchmarks.commands.recovery DIR [load] [cold-load] [disk] [signer] [archive] [--rate N]
+
+A rate needs the node processes of `--strategy`. `cold-load` keeps evicting the key sets' files from
+the page cache, which emulates machines with less memory than the set.
+"""
+
+import json
+import math
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+from functools import partial
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from threading import Event
+from urllib.parse import urlsplit
+
+import click
+import psutil
+
+from benchmarks.commands import timing
+from benchmarks.commands.__main__ import fetch_path, measure_size_bytes, run_cluster
+from venire.cluster.launcher import LocalCluster
+from venire.deploy.services import create_unverified_context, is_process_ready
+from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
+
+TIMEOUT_S = 600
+
+
+def build_load_command(cluster, rate, duration_s):
+    options = [f"--dir={cluster.directory}", f"--rate={rate}", f"--duration={duration_s}"]
+    return [*timing.VENIRE_COMMAND, "bench", *options, "--warm-up=5", "--json"]
+
+
+@contextmanager
+def run_load(cluster, rate):
+    if not rate:
+        yield
+        return
+    command = build_load_command(cluster, rate, TIMEOUT_S)
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        try:
+            time.sleep(8)
+            yield
+            assert process.poll() is None, "the load ended early"
+        finally:
+            process.send_signal(signal.SIGINT)
+
+
+def find_key_worker(cluster, name):
+    children = psutil.Process(cluster.processes.get_pid(name)).children(recursive=True)
+    return next(child for child in children if child.name() == "key-set")
+
+
+def evict_key_files(cluster, stop_event):
+    while not stop_event.wait(0.2):
+        for path in (cluster.directory / "data").glob(f"*/{KEYS_DIRECTORY_NAME}/*/*.sst"):
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def time_load(cluster, rate, duration_s, *, is_cold=False):
+    worker, stop_event = find_key_worker(cluster, "signer-0"), Event()
+    start_cpu_s = sum(worker.cpu_times()[:2])
+    with ThreadPoolExecutor(1) as executor:
+        if is_cold:
+            executor.submit(evict_key_files, cluster, stop_event)
+        try:
+            report = json.loads(
+                subprocess.check_output(build_load_command(cluster, rate, duration_s))
+            )
+        finally:
+            stop_event.set()
+    click.echo(f"load of {rate} a minute, {is_cold=}: {describe_report(report)}")
+    cpu_s, rss_mib = sum(worker.cpu_times()[:2]) - start_cpu_s, worker.memory_info().rss >> 20
+    click.echo(f"  one key set: {cpu_s:.2f} CPU s, RSS {rss_mib} MiB")
+
+
+def describe_report(report):
+    requests = report["phases"][-1]["requests"]
+    latencies = (
+        f"{name} {requests['latency_ms'][name] or math.inf:.0f} ms" for name in ("p50", "p99")
+    )
+    return f"{requests['certified_per_minute']:.0f} certified a minute, {', '.join(latencies)}"
+
+
+def report_disks(cluster, *arguments):
+    for name in ("signer-0", "gateway-0"):
+        directory = cluster.layout.get_data_directory(name)
+        sizes = (
+            f"{part} {measure_size_bytes(directory / part) / 1e6:.1f} MB"
+            for part in (STORE_DIRECTORY_NAME, KEYS_DIRECTORY_NAME)
+        )
+        click.echo(f"{name}: {', '.join(sizes)}")
+
+
+def replace_disk(cluster, name, is_ready):
+    """Return the start time, once the replica is ready again."""
+    cluster.stop(name, signal_number=signal.SIGKILL)
+    shutil.rmtree(cluster.layout.get_data_directory(name))
+    start_s = time.monotonic()
+    cluster.start(name)
+    while not is_ready():
+        assert time.monotonic() - start_s < TIMEOUT_S, f"{name} is not ready"
+        time.sleep(0.05)
+    click.echo(f"empty {name} is ready: {time.monotonic() - start_s:.1f} s")
+    return start_s
+
+
+def time_signer(cluster, rate, duration_s):
+    config_path = cluster.layout.get_config_path("signer-4")
+    with run_load(cluster, rate):
+        replace_disk(cluster, "signer-4", partial(is_process_ready, "signer", config_path))
+
+
+def fetch_status(cluster, path):
+    url, connect = urlsplit(cluster.gateway_urls[2]), HTTPConnection
+    if url.scheme == "https":
+        connect = partial(HTTPSConnection, context=create_unverified_context())
+    try:
+        with closing(connect(url.netloc)) as connection:
+            return fetch_path(connection, path, cluster.api_key)[0]
+    except (OSError, HTTPException):
+        return "no connection"
+
+
+def time_archive(cluster, rate, duration_s):
+    statuses = Counter()
+    with run_load(cluster, rate):
+        start_s = replace_disk(
+            cluster, "gateway-2", lambda: fetch_status(cluster, "/readyz") == 200
+        )
+        while 200 not in statuses:
+            assert time.monotonic() - start_s < TIMEOUT_S, statuses
+            time.sleep(0.1)
+            statuses[fetch_status(cluster, "/v1/requests/0")] += 1
+    click.echo(f"  it serves an old ID: {time.monotonic() - start_s:.1f} s, {dict(statuses)}")
+    assert statuses.keys() <= {200, 503, "no connection"}
+
+
+STEPS = {
+    "load": time_load,
+    "cold-load": partial(time_load, is_cold=True),
+    "signer": time_signer,
+    "archive": time_archive,
+    "disk": report_disks,
+}
+
+
+@click.command(help=__doc__)
+@click.argument("directory", type=Path)
+@click.argument("step_names", nargs=-1, type=click.Choice(list(STEPS)))
+@click.option("--rate", default=0, help="Requests per minute, also beside each recovery.")
+@click.option("--duration", "duration_s", default=20, help="Seconds of each timed load.")
+def main(directory, step_names, rate, duration_s):
+    cluster = LocalCluster(directory)
+    with run_cluster(cluster):
+        for name in step_names or ("signer", "archive", "disk"):
+            STEPS[name](cluster, rate, duration_s)
+
+
+if __name__ == "__main__":
+    main()
