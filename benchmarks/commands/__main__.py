@@ -2,9 +2,9 @@
 
 python -m benchmarks.commands startup
 python -m benchmarks.commands live CONTRACTS [--nodes 200]
-python -m benchmarks.commands history DIR [lookups] [export] [restart] [catch-up] [audit] [erase]
+python -m benchmarks.commands history DIR [STEP...]
 
-DIR comes from `benchmarks.commands.history`.
+DIR comes from `benchmarks.commands.history`. `erase-small` needs its `--small-tenant`.
 """
 
 import shutil
@@ -27,6 +27,7 @@ import msgspec
 import psutil
 
 from benchmarks.commands import timing
+from benchmarks.commands.history import SMALL_TENANT_ID
 from venire.cli.main import COMMAND_SUMMARIES
 from venire.client import Client
 from venire.cluster.bench.texts import generate_texts
@@ -37,6 +38,7 @@ from venire.protocol.certificate import decode_reply
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.replica.maintenance import ERASURE_DEADLINE_S
 from venire.signer.config import SignerConfig
+from venire.tenancy.tenants import Tenant
 
 MAX_LOOKUP_COUNT = 10_000
 VERIFIED_LOOKUP_COUNT = 20
@@ -109,10 +111,23 @@ def time_export(cluster):
 
 def time_audit(cluster):
     arguments = [cluster.directory / "export", "--genesis", cluster.genesis_path, "--processes=3"]
-    with timing.report_times("audit"):
-        process = subprocess.Popen([*timing.VENIRE_COMMAND, "audit", *arguments])
-        timing.report_memory_until(lambda: process.poll() is not None, process.pid)
-    assert process.returncode == 0
+    with TemporaryDirectory() as state_directory:
+        command = [*timing.VENIRE_COMMAND, "audit", *arguments, f"--state={state_directory}"]
+        with timing.report_times("audit"):
+            process = subprocess.Popen(command)
+            timing.report_memory_until(lambda: process.poll() is not None, process.pid)
+        assert process.returncode == 0
+        with timing.report_times("second audit"):
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def time_backups(cluster):
+    config_path = cluster.layout.get_config_path("gateway-0")
+    with TemporaryDirectory(dir=cluster.directory) as directory, report_peer_latency(cluster):
+        for name in ("first", "second"):
+            with timing.report_times(f"{name} backup"):
+                arguments = ["gateway", Path(directory, name), "--config", config_path]
+                timing.run_venire(["admin", "backup", *arguments])
 
 
 def is_ready(address):
@@ -166,14 +181,24 @@ def time_restarts(cluster, *, is_disk_lost):
         )
 
 
-def time_erasure(cluster):
-    """Irreversible, so it runs only if it is named."""
-    [tenant] = cluster.tenants.list_tenants()
+def time_small_erasure(cluster):
+    """The archives first get the time to build their index."""
+    cluster.tenants._edit_tenants(lambda items: items.append(Tenant("small", SMALL_TENANT_ID, [])))
+    time.sleep(ERASURE_DEADLINE_S / 2)
+    with timing.report_times("erase the small tenant", list_pids(cluster)):
+        erase_tenant(cluster, "small")
+
+
+def erase_tenant(cluster, name):
     options = ["--config", cluster.config_path, "--operator", cluster.layout.operator_directory]
+    timing.run_venire(["admin", "erase", name, *options])
+
+
+def time_erasure(cluster):
     directory = cluster.layout.get_data_directory("gateway-0")
     click.echo(f"before erasure: {measure_size_bytes(directory) / 1e6:.1f} MB")
     with timing.report_times("erase the tenant", list_pids(cluster)):
-        timing.run_venire(["admin", "erase", tenant.name, *options])
+        erase_tenant(cluster, cluster.tenants.list_tenants()[0].name)
     time.sleep(ERASURE_DEADLINE_S / 2)
     click.echo(f"after erasure: {measure_size_bytes(directory) / 1e6:.1f} MB")
 
@@ -181,9 +206,12 @@ def time_erasure(cluster):
 ONLINE_STEPS = {
     "lookups": time_lookups,
     "export": time_export,
+    "backup": time_backups,
     "restart": partial(time_restarts, is_disk_lost=False),
     "catch-up": partial(time_restarts, is_disk_lost=True),
 }
+# Irreversible, so they run only if they are named.
+ERASURE_STEPS = {"erase-small": time_small_erasure, "erase": time_erasure}
 
 
 @click.group(help=__doc__)
@@ -193,7 +221,7 @@ def main():
 
 @main.command("history")
 @click.argument("directory", type=Path)
-@click.argument("step_names", nargs=-1, type=click.Choice([*ONLINE_STEPS, "audit", "erase"]))
+@click.argument("step_names", nargs=-1, type=click.Choice([*ONLINE_STEPS, "audit", *ERASURE_STEPS]))
 def time_history(directory, step_names):
     cluster, step_names = LocalCluster(directory), step_names or [*ONLINE_STEPS, "audit"]
     if steps := [ONLINE_STEPS[name] for name in step_names if name in ONLINE_STEPS]:
@@ -202,9 +230,9 @@ def time_history(directory, step_names):
                 run_step(cluster)
     if "audit" in step_names:
         time_audit(cluster)
-    if "erase" in step_names:
+    for name in filter(step_names.__contains__, ERASURE_STEPS):
         with run_cluster(cluster):
-            time_erasure(cluster)
+            ERASURE_STEPS[name](cluster)
 
 
 @main.command("startup")

@@ -54,6 +54,7 @@ from venire.tenancy.secret_file import read_secrets
 DISHONEST_SHARE, PAUSED_SHARE, UNKNOWN_ABSENT_SHARE = 0.2, 0.04, 0.01
 # One join and one leave at this interval make 200 changes a minute.
 TICKS_PER_REPLACEMENT = 3
+SMALL_TENANT_ID = bytes(range(16))
 
 
 class ClusterKeys(NetworkKeys):
@@ -83,8 +84,9 @@ class ClusterKeys(NetworkKeys):
 class BatchFactory:
     """Prepares what precedes a batch's draw, in any process."""
 
-    def __init__(self, cluster, keys, workers):
+    def __init__(self, cluster, keys, workers, small_tenant_numbers=()):
         self._keys, self._workers = keys, workers
+        self._small_tenant_numbers = small_tenant_numbers
         self._tenant_id = parse_tenant_id(cluster.api_key)
         self._texts = generate_texts()
         self._keyring = Keyring(keys.gateway_secret)
@@ -92,7 +94,11 @@ class BatchFactory:
     def prepare_batch(self, numbers):
         """Return the fields and payload of the `Accept` and of the `Settle`, and the evidence."""
         random, keyring, request_ids = Random(numbers.start), self._keyring, list(map(str, numbers))
-        keys = tuple(requests.compute_request_key(self._tenant_id, item) for item in request_ids)
+        tenant_ids = [
+            SMALL_TENANT_ID if number in self._small_tenant_numbers else self._tenant_id
+            for number in numbers
+        ]
+        keys = tuple(map(requests.compute_request_key, tenant_ids, request_ids))
         texts = [derive_text(self._texts, item).encode() for item in request_ids]
         _, salts, commitments = zip(*map(partial(commit_input, keyring), keys, texts), strict=True)
         label_count = len(self._keys.genesis.policy.models[0].labels)
@@ -126,7 +132,7 @@ class BatchFactory:
                 data,
             )
             for data in (
-                keyring.encrypt_inputs([self._tenant_id] * len(keys), texts),
+                keyring.encrypt_inputs(tenant_ids, texts),
                 keyring.encrypt_outputs(keys, salts, outputs),
             )
         ]
@@ -277,6 +283,7 @@ def write_history(
     process_count=1,
     is_roster_revoked=False,
     extra_key_count=0,
+    small_tenant_count=0,
 ):
     first_directory, *other_directories = (
         status.data_directory / STORE_DIRECTORY_NAME
@@ -285,7 +292,10 @@ def write_history(
     )
     keys = ClusterKeys(cluster)
     workers = [keys.create_node() for _ in range(node_count)][:SEGMENT_COUNT]
-    factory = BatchFactory(cluster, keys, workers)
+    step = answer_count // max(small_tenant_count, 1)
+    factory = BatchFactory(
+        cluster, keys, workers, range(1, answer_count, step)[:small_tenant_count]
+    )
     with (
         Pool(process_count, set_factory, (factory,)) as pool,
         closing(RocksStore(first_directory)) as store,
@@ -330,30 +340,21 @@ def write_history(
 @click.option(
     "--extra-keys", "extra_key_count", default=0, help="Bound IDs without rounds (version 4)."
 )
-def main(
-    directory,
-    answer_count,
-    batch_size,
-    node_count,
-    strategy,
-    process_count,
-    extra_key_count,
-    **cluster_options,
-):
+@click.option("--small-tenant", "small_tenant_count", default=0, help="Its scattered requests.")
+def main(directory, answer_count, node_count, strategy, log_backend, rules_version, **options):
     cluster = LocalCluster(directory)
+    create_cluster = partial(cluster.create, log_backend=log_backend, rules_version=rules_version)
     if strategy:
-        options = {"dishonest_share": DISHONEST_SHARE, "starts_honest": True, "is_https": True}
-        cluster.create(node_count, strategy=strategy, **options, **cluster_options)
+        settings = {"dishonest_share": DISHONEST_SHARE, "starts_honest": True, "is_https": True}
+        create_cluster(node_count, strategy=strategy, **settings)
     else:
-        cluster.create(0, planned_size=node_count, **cluster_options)
+        create_cluster(0, planned_size=node_count)
     history, _ = write_history(
         cluster,
         answer_count=answer_count,
-        batch_size=batch_size,
         node_count=node_count,
-        process_count=process_count,
         is_roster_revoked=bool(strategy),
-        extra_key_count=extra_key_count,
+        **options,
     )
     header = history.ledger.header
     click.echo(f"{answer_count} answers in {header.round} rounds and {header.epoch + 1} epochs")
