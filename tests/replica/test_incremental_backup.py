@@ -9,6 +9,7 @@ import pytest
 from tests.support.disks import flip_byte, move_all_payloads, read_all_files
 from venire.ledger import payload_table
 from venire.ledger.rocks import RocksStore
+from venire.ledger.schema import HistoryStart, Tables
 from venire.replica import backup_files
 from venire.replica.backup import BackupError, copy_verified_store, write_backup
 
@@ -141,3 +142,11 @@ async def test_backup_resumes_after_the_replica_has_stopped(running):
     running.hold_snapshot = hold_snapshot
     assert (await running.back_up("first")).copied_size_bytes < PAYLOAD_SIZE_BYTES
     assert running.restore_rows("first") == running.rows
+
+
+async def test_report_names_the_checkpoint_of_a_store_without_earlier_rounds(running):
+    assert (await running.back_up("first")).checkpoint_round == 0
+    tables = Tables(running.store)
+    tables.history_start[0] = HistoryStart(round=7)
+    tables.buffer.flush()
+    assert (await running.back_up("second")).checkpoint_round == 7

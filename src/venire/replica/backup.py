@@ -17,6 +17,7 @@ from typing import Final, NamedTuple
 from venire.errors import VenireError
 from venire.files import create_directory, read_json, sync_directory, write_json
 from venire.ledger.rocks import RocksStore, lock_directory
+from venire.ledger.schema import Tables
 from venire.ledger.store_errors import StoreError
 from venire.replica import backup_files
 from venire.replica.backup_files import MANIFEST_NAME, Manifest, StoreCopy
@@ -42,6 +43,8 @@ class BackupReport(NamedTuple):
     size_bytes: int
     copied_size_bytes: int
     damaged_paths: list[Path]  # Of the earlier backup.
+    # The store has dropped the rounds through this one, or started from it. Otherwise 0.
+    checkpoint_round: int
 
 
 async def back_up_replica(
@@ -94,6 +97,7 @@ async def write_backup(
             try:
                 with _open_copy(copy.directory, origin="the replica's store") as store:
                     manifest = await copy.verify_files(store)
+                    start = Tables(store).history_start.get(0)
                 break
             except CorruptCopyError:
                 if attempt_count == _MAX_ATTEMPT_COUNT:
@@ -101,7 +105,12 @@ async def write_backup(
         write_json(directory / MANIFEST_NAME, manifest)
         directory.rename(output_directory)
     sync_directory(output_directory.parent)
-    return BackupReport(copy.get_size_bytes(), copy.copied_size_bytes, copy.damaged_paths)
+    return BackupReport(
+        copy.get_size_bytes(),
+        copy.copied_size_bytes,
+        copy.damaged_paths,
+        start.round if start else 0,
+    )
 
 
 @contextmanager

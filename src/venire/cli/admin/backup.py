@@ -50,9 +50,15 @@ def create_backup(
     report = asyncio.run(back_up_replica(config, role, backup_directory, is_full=is_full))
     for path in report.damaged_paths:
         click.echo(f"Warning: {path} of an earlier backup is damaged.", err=True)
+    if report.checkpoint_round:
+        click.echo(
+            f"Warning: {config.name} holds no round before {report.checkpoint_round + 1}, so this "
+            "backup is no copy of the history. Back up a gateway that has all of it.",
+            err=True,
+        )
     click.echo(
-        f"Wrote {backup_directory}: {report.size_bytes / 1e6:.1f} MB, of which "
-        f"{report.copied_size_bytes / 1e6:.1f} MB were copied."
+        f"Wrote {backup_directory}: {report.size_bytes / 1e6:.1f} MB, "
+        f"after copying {report.copied_size_bytes / 1e6:.1f} MB."
     )
 
 
