@@ -8,6 +8,7 @@ import asyncio
 from functools import cache, partial
 from random import Random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -20,9 +21,10 @@ from venire.ledger import checkpoints
 from venire.ledger.checkpoints import decode_page, list_signed_rounds
 from venire.ledger.history import read_stored_rounds
 from venire.ledger.ledger import Ledger
+from venire.ledger.ranges import RoundRange, split_rounds
 from venire.ledger.schema import Tables
 from venire.protocol.effects import decode_effects
-from venire.protocol.entries import Accept
+from venire.protocol.entries import Accept, Bind, Certify
 from venire.replica.keys import key_set
 from venire.replica.keys.store import KeyStore
 from venire.runtime import cancel_tasks
@@ -201,3 +203,13 @@ def test_each_table_is_state_or_history():
     local = "signed_round cursors unpublished_usage history_start tenant_chunks tenant_masks"
     copies = "checkpoints checkpoint_pages changed_rows"
     assert names <= set(f"{history} {payloads} {local} {copies}".split())
+
+
+def test_staged_range_of_version_4_survives_its_encoding():
+    _, rounds, _ = write_reference(1)
+    round_range, _ = split_rounds(rounds, [stored.decode_entries() for stored in rounds])
+    assert {Bind, Certify} <= {type(change.entry) for change in round_range.payload_changes}
+    encoded = msgspec.msgpack.encode(round_range)
+    assert msgspec.msgpack.encode(
+        msgspec.msgpack.decode(encoded, type=RoundRange).payload_changes
+    ) == msgspec.msgpack.encode(round_range.payload_changes)

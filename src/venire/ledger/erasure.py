@@ -12,9 +12,11 @@ from typing import NamedTuple
 from venire.ledger.outcomes import OutcomeIndex
 from venire.ledger.schema import Outcome, Tables
 from venire.protocol.effects import Binding, OutcomeRun, collect_certified_masks, decode_effects
-from venire.protocol.encoding import hash_fields
+from venire.protocol.encoding import ZERO_HASH, hash_fields
 from venire.protocol.entries import (
     Accept,
+    Bind,
+    Certify,
     Erase,
     ErasureTarget,
     LoggedEntry,
@@ -30,14 +32,14 @@ class PayloadChange(NamedTuple):
 
     round: int
     position: int
-    entry: Accept | Settle | Erase | Reseal
+    entry: Accept | Bind | Settle | Certify | Erase | Reseal  # A decoder needs each subclass.
     payload: bytes
 
 
 def build_voided_change(round_number: int, binding: Binding) -> PayloadChange:
     """A void acts like an `Erase` that directly follows the `Bind`."""
     target = ErasureTarget(binding.position, encode_mask(binding.voided_mask))
-    entry = Erase(gateway="", nonce=b"", targets=(target,))
+    entry = Erase(gateway="void", nonce=ZERO_HASH, targets=(target,))  # It must decode.
     return PayloadChange(round_number, binding.position, entry, b"")
 
 
