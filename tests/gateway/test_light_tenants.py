@@ -17,6 +17,7 @@ from tests.gateway.test_tenant_directory import (
 )
 from tests.simulation.clients import TENANT
 from venire.archive.feed_connection import PeerFeedConnection
+from venire.feed.lease import LEASE_WAIT_S
 from venire.feed.messages import TenantsProof
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol import ed25519
@@ -127,14 +128,67 @@ def test_light_gateway_learns_of_a_change_that_its_source_hides(
         assert list_accepted_keys(cluster, "gateway-2") == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No header names the latest tenants")
-def test_light_gateway_that_reaches_only_its_source_rejects_earlier_tenants(monkeypatch):
-    with start_network(3) as (cluster, _):
+@pytest.mark.parametrize(
+    "rules_version",
+    [
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="No header names the latest tenants"
+            ),
+        ),
+        4,
+    ],
+)
+def test_light_gateway_that_reaches_only_its_source_rejects_earlier_tenants(
+    monkeypatch, rules_version
+):
+    with start_network(rules_version) as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
         cluster.machines["gateway-1"].process.crash()
         replay_tenants(monkeypatch, get_tenants_row(cluster))
-        change_keys(cluster, [])
+        append_change(cluster, [])
+        cluster.loop.run_for(LEASE_WAIT_S)  # As the operator's command does without a confirmation.
         assert list_accepted_keys(cluster, "gateway-2") == []
+        restart_gateway(cluster, "gateway-2")
+        assert list_accepted_keys(cluster, "gateway-2") == []
+
+
+def test_forged_position_renews_no_lease(monkeypatch):
+    def forge_position(message):
+        if not signed_rounds:
+            signed_rounds.append(message.signed_header)
+        header = replace(signed_rounds[0].header, log_position=10**9, time_ms=0)
+        return replace(message, signed_header=replace(signed_rounds[0], header=header), records={})
+
+    signed_rounds = []
+    with start_network(4) as (cluster, _):
+        store_tenant(cluster, keys=[FIRST])
+        cluster.machines["gateway-1"].process.crash()
+        alter_rounds(monkeypatch, forge_position)
+        append_change(cluster, [])
+        cluster.loop.run_for(LEASE_WAIT_S)
+        assert list_accepted_keys(cluster, "gateway-2") == []
+
+
+def test_header_proves_each_change_without_an_interruption(monkeypatch):
+    with start_network(4) as (cluster, _):
+        alter_proofs(monkeypatch, lambda _: pytest.fail("version 4 needs no proof"))
+        store_tenant(cluster, keys=[FIRST])
+        append_change(cluster, [FIRST, SECOND])
+        for _ in range(30):
+            cluster.loop.run_for(0.01)
+            assert "first" in list_accepted_keys(cluster, "gateway-2")
+        assert list_accepted_keys(cluster, "gateway-2") == ["first", "second"]
+
+
+def test_source_that_hides_a_change_is_replaced(monkeypatch):
+    with start_network(4) as (cluster, _):
+        store_tenant(cluster, keys=[FIRST])
+        replay_tenants(monkeypatch, get_tenants_row(cluster))
+        append_change(cluster, [SECOND])
+        cluster.loop.run_for(LEASE_WAIT_S)
+        assert list_accepted_keys(cluster, "gateway-2") == ["second"]
 
 
 def test_earlier_tenants_cannot_be_proven_for_a_later_round(monkeypatch):

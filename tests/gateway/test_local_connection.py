@@ -1,14 +1,18 @@
 """A gateway and its own archive do not hear each other for a while, as when one is paused."""
 
+import asyncio
 from contextlib import contextmanager
 
 import pytest
 
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_takeover import assert_all_certified, submit_without_tasks
+from tests.gateway.test_tenant_directory import start_network
 from tests.gateway.test_tombstones import delete_requests
+from tests.simulation.storage import DiskStore
 from venire.feed.errors import PrunedError, UnavailableError
 from venire.feed.messages import FeedRound
+from venire.replica.messages import FetchRounds, Poll
 
 
 @contextmanager
@@ -57,3 +61,49 @@ def test_silent_gateway_may_hold_any_deleted_request(cluster, clients):
         cluster.loop.run_for(1)
         assert delete_requests(cluster, ["id"], gateway="gateway-1") == {None: 1}
     assert call_gateway(clients, cluster.machines["gateway-2"], "id", "text").error is PrunedError
+
+
+def get_source_name(cluster, machine):
+    return cluster.gateways[machine.process]._sources.selected.name
+
+
+def test_gateway_uses_another_archive_while_its_own_is_silent():
+    with start_network(4) as (cluster, clients):
+        first, second, _ = cluster.list_machines("gateway")
+        with hold_messages(cluster, first):
+            cluster.loop.run_for(1.5)
+            reply = call_gateway(clients, first, "id", "text").reply
+            assert (reply.status, get_source_name(cluster, first)) == ("certified", second.name)
+            cluster.loop.run_for(5)
+        cluster.loop.run_for(2)
+        assert get_source_name(cluster, first) == first.name
+        assert first.name not in cluster.archives[second.process].follower.light_statuses
+        assert call_gateway(clients, first, "id").reply == reply
+        assert call_gateway(clients, first, "later", "text").get_status() == "certified"
+
+
+@pytest.mark.parametrize(("rules_version", "status"), [(3, "UnavailableError"), (4, "certified")])
+def test_gateway_serves_during_its_catch_up_only_if_headers_name_the_tenants(rules_version, status):
+    def drop_query(source, _, query):
+        if source.name != first.name or is_released.is_set():
+            return [query]
+        return [Poll(cluster.read_signed_round("gateway-1"))] * isinstance(query, Poll)
+
+    with start_network(rules_version) as (cluster, clients):
+        first, _, _ = cluster.list_machines("gateway")
+        reply = call_gateway(clients, first, "id", "text").reply
+        first.process.crash()
+        cluster.loop.run_for(0.1)
+        first.store = DiskStore()
+        is_released = asyncio.Event()
+        for message_type in (FetchRounds, Poll):  # Either would bring it the earlier rounds.
+            cluster.loop.intercept_messages(message_type, drop_query)
+        cluster.start_machine(first)
+        cluster.loop.run_for(5)
+        assert not first.process.context.run(cluster.archives[first.process].follower.is_current)
+        assert call_gateway(clients, first, "early", "text").get_status() == status
+        is_released.set()
+        cluster.loop.run_for(15)
+        assert get_source_name(cluster, first) == first.name
+        assert call_gateway(clients, first, "id").reply == reply
+        assert call_gateway(clients, first, "later", "text").get_status() == "certified"

@@ -48,7 +48,6 @@ class Archive:
             keyring,
             genesis=follower.ledger.genesis,
             tenants_path=config.tenants_path,
-            has_ledger=True,
         )
         self._tenant_directory.update()
         reader = AnswerReader(follower.ledger, keyring)

@@ -15,6 +15,7 @@ from venire.archive.takeover import Takeover
 from venire.feed import messages as feed
 from venire.feed.calls import Caller, Cancel, Perform, Read, Result, Results
 from venire.feed.interface import RoundUpdate
+from venire.ledger.history import read_lagged_signature
 from venire.ledger.schema import TENANTS_RECORD_KEY, Outcome, PendingRequest
 from venire.protocol.entries import (
     Accept,
@@ -24,7 +25,7 @@ from venire.protocol.entries import (
     redact_round,
 )
 from venire.protocol.epochs import Epoch, list_required_epochs
-from venire.protocol.header import SignedHeader
+from venire.protocol.header import Header, SignedHeader
 from venire.replica.messages import FindUnboundKeys, UnboundKeys
 from venire.replica.peers import RECONNECT_TIMEOUT_S
 from venire.transport.batching import BatchSender
@@ -64,7 +65,6 @@ class FeedConnection(MessageConnection[Any]):
         self._time_ms = 0
         # The keys of the subscriber's lookups that are still unbound, the oldest first.
         self._watched_keys: dict[bytes, None] = {}
-        self._tenants_round = 0  # That of the latest `TenantsProof`.
 
     def is_live(self) -> bool:
         return self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
@@ -103,7 +103,6 @@ class FeedConnection(MessageConnection[Any]):
 
     def _handle_heartbeat(self, heartbeat: feed.LightHeartbeat) -> None:
         self.status = heartbeat
-        self._send_tenants_proof()
 
     def _subscribe_gateway(self, after_round: int | None) -> None:
         self._round, self._epoch = after_round, None
@@ -122,7 +121,6 @@ class FeedConnection(MessageConnection[Any]):
         (completed, signature, epoch, _), by_gateway = indexed.update, indexed.entries_by_gateway
         header = completed.header
         follows_gap |= not indexed.update.is_single_round
-        self._send_tenants_proof()
         if not self.is_open or self._round is None or header.round <= self._round:
             return
         entries = by_gateway.get(self.name, []) + by_gateway.get(None, [])
@@ -139,6 +137,7 @@ class FeedConnection(MessageConnection[Any]):
         new_keys = (
             () if not numbers else epoch.find_changed_keys(previous) if previous else epoch.roster
         )
+        effects, lagged_signature = self._read_effects(header)
         self._round, self._epoch, self._time_ms = header.round, epoch, header.time_ms
         self._send_or_abort(
             feed.FeedRound(
@@ -160,6 +159,8 @@ class FeedConnection(MessageConnection[Any]):
                     for logged in entries
                     if (leaf := completed.settled_leaves.get(logged.position))
                 },
+                effects=effects,
+                lagged_signature=lagged_signature,
             )
         )
 
@@ -192,23 +193,9 @@ class FeedConnection(MessageConnection[Any]):
             tuple(tree.leaves) if tree and len(tree.leaves) <= feed.MAX_OUTCOME_LEAF_COUNT else ()
         )
 
-    def _send_tenants_proof(self) -> None:
-        """It needs no subscription, and precedes the `FeedRound` that has the same change."""
-        row, tables = (
-            self._follower.get_records().get(TENANTS_RECORD_KEY),
-            self._follower.ledger.tables,
-        )
-        if row is None or not self.is_open or self.status is None:
-            return
-        if self._tenants_round < row.version <= self._follower.signed_header.round:
-            self._tenants_round = row.version
-            self._send_or_abort(
-                feed.TenantsProof(
-                    msgspec.msgpack.decode(row.value, type=ChangeTenants),
-                    redact_round(tables.read_public_round(row.version)),
-                    tables.rounds[row.version - 1].header,
-                )
-            )
+    def _read_effects(self, header: Header) -> tuple[bytes, bytes]:
+        """Return what a subscriber needs in order to check its tenants against `header`."""
+        return b"", b""
 
     def _list_bound_keys(self, keys: tuple[bytes, ...]) -> tuple[bytes, ...]:
         """The subscriber may have lost its own pending requests, which a retry then restores."""
@@ -259,6 +246,14 @@ class PeerFeedConnection(FeedConnection):
 
     decoder = msgspec.msgpack.Decoder(feed.LightMessage)
 
+    def __init__(self, parts: FeedParts, name: str) -> None:
+        super().__init__(parts, name)
+        self._tenants_round = 0  # That of the latest `TenantsProof`.
+
+    def send_round(self, indexed: IndexedRound, *, follows_gap: bool = False) -> None:
+        self._send_tenants_proof()
+        super().send_round(indexed, follows_gap=follows_gap)
+
     def handle_open(self) -> None:
         self._follower.peers.revocations.admit_connection(self)
 
@@ -281,6 +276,33 @@ class PeerFeedConnection(FeedConnection):
     def _handle_heartbeat(self, heartbeat: feed.LightHeartbeat) -> None:
         self._follower.light_statuses[self.name] = heartbeat
         super()._handle_heartbeat(heartbeat)
+        self._send_tenants_proof()
+
+    def _read_effects(self, header: Header) -> tuple[bytes, bytes]:
+        tables = self._follower.ledger.tables
+        if header.rules_version < 4:
+            return b"", b""
+        return tables.state_changes.get(header.round) or b"", read_lagged_signature(
+            tables, header.round
+        )
+
+    def _send_tenants_proof(self) -> None:
+        """It needs no subscription, and precedes the `FeedRound` that has the same change."""
+        row, tables = (
+            self._follower.get_records().get(TENANTS_RECORD_KEY),
+            self._follower.ledger.tables,
+        )
+        if row is None or not self.is_open or self._follower.signed_header.rules_version >= 4:
+            return
+        if self._tenants_round < row.version <= self._follower.signed_header.round:
+            self._tenants_round = row.version
+            self._send_or_abort(
+                feed.TenantsProof(
+                    msgspec.msgpack.decode(row.value, type=ChangeTenants),
+                    redact_round(tables.read_public_round(row.version)),
+                    tables.rounds[row.version - 1].header,
+                )
+            )
 
 
 def _is_bound_by(

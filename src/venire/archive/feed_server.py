@@ -61,6 +61,7 @@ class FeedServer:
                 api_ports=follower.get_api_ports(),
                 disk_forecasts_s=follower.get_disk_forecasts(),
                 has_hung_child=not (pools.beacon.is_responsive() and pools.general.is_responsive()),
+                proposed_rules_version=follower.proposed_rules_version,
             )
             for connection in self.connections.values():
                 connection.send_heartbeat(heartbeat)

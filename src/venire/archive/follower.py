@@ -22,7 +22,7 @@ from venire.feed.upgrades import OLD_PEER_DETAIL, has_old_rules
 from venire.ledger.freshness import ReadingBaseline
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, SIGNATURE_LAG_ROUND_COUNT
 from venire.ledger.ledger import CompletedRound
-from venire.ledger.schema import Outcome, PendingRequest, SharedRecord
+from venire.ledger.schema import TENANTS_RECORD_KEY, Outcome, PendingRequest, SharedRecord
 from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
 from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
@@ -74,6 +74,7 @@ class Follower(Replica):
         self.is_serving = False
         self.api_port = self.gateway_round = 0
         self.needs_restart = False
+        self.proposed_rules_version = 0
         self.lease = Lease(self.log)
         # The light gateways that have just connected, and the latest heartbeat of the live ones.
         self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue(MAX_GATEWAY_COUNT)
@@ -128,6 +129,9 @@ class Follower(Replica):
 
     def get_records(self) -> Mapping[bytes, SharedRecord]:
         return self.ledger.tables.records.rows
+
+    def get_trusted_tenants(self) -> SharedRecord | None:
+        return self.get_records().get(TENANTS_RECORD_KEY)
 
     async def follow_rounds(self) -> AsyncIterator[RoundUpdate]:
         """Yield each signed round to one consumer. The ledger may already hold later rounds."""
@@ -319,6 +323,7 @@ class Follower(Replica):
 
     def _handle_share(self, signer_name: str, share: Share) -> None:
         self._signer_monitor.record_share(signer_name, self._loop.time())
+        self.proposed_rules_version = share.proposal.header.rules_version
         super()._handle_share(signer_name, share)
 
     def _handle_query(self, peer: InboundPeer, query: Query) -> None:

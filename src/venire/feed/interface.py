@@ -37,6 +37,9 @@ class RecordStore(Protocol):
 
     def get_records(self) -> Mapping[bytes, SharedRecord]: ...
 
+    def get_trusted_tenants(self) -> SharedRecord | None:
+        """Return the latest record of the tenants that needs no further proof."""
+
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool: ...
 
 

@@ -67,6 +67,11 @@ class Lease:
         """
         return read_boot_time_ms() < self._retired_end_ms
 
+    def awaits_header(self, header: Header) -> bool:
+        """Return whether `handle_round` would renew or end the lease."""
+        is_renewal = self._renewals and self._renewals[0].log_position <= header.log_position
+        return bool(is_renewal and self._is_listed) or header.log_position < self.applied_position
+
     def handle_round(self, header: Header, *, policy: Policy, is_listed: bool) -> None:
         """Called once the store holds the round, with the policy that is in force."""
         if policy is not self._policy and _may_drop_gateway(self._policy, policy):

@@ -90,6 +90,8 @@ class LedgerHeartbeat(Message, frozen=True):
     api_ports: dict[str, Uint] = field(default_factory=dict)
     has_hung_child: bool = False  # One of the archive's verifier processes does not respond.
     disk_forecasts_s: dict[str, Uint] = field(default_factory=dict)  # As in `Status`, by name.
+    # That of the signers' latest proposal. It is known before a catch-up ends, but not verified.
+    proposed_rules_version: Uint = 0
 
 
 class FeedRound(Message, frozen=True, kw_only=True):
@@ -115,10 +117,16 @@ class FeedRound(Message, frozen=True, kw_only=True):
     taken_keys: tuple[bytes, ...] = ()
     # As in `CompletedRound`, for `entries`.
     settled_leaves: dict[Uint, SettledLeaf] = field(default_factory=dict)
+    # From rules version 4, for another gateway: what the header's `changes_hash` covers.
+    effects: bytes = b""
+    lagged_signature: bytes = b""
 
 
 class TenantsProof(Message, frozen=True):
-    """The latest change of the tenants. Every ledger gateway sends it, so that none can hide it."""
+    """The latest change of the tenants, before rules version 4, whose headers commit to it.
+
+    Every other gateway's archive sends it, so that none can hide it.
+    """
 
     entry: ChangeTenants
     # The redacted round that holds `entry`, and the header before it.

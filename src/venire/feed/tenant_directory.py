@@ -29,6 +29,11 @@ from venire.tenancy.tenants_file import (
 logger = logging.getLogger(__name__)
 
 
+def find_latest_row(first: SharedRecord | None, second: SharedRecord | None) -> SharedRecord | None:
+    """Return `first` unless `second` has a later version."""
+    return second if second and (first is None or second.version > first.version) else first
+
+
 class TenantDirectory:
     """Holds the result of the latest `update`, so that a request costs one lookup."""
 
@@ -40,10 +45,8 @@ class TenantDirectory:
         *,
         genesis: Genesis,
         tenants_path: Path | None,
-        has_ledger: bool,
     ) -> None:
         self._genesis = genesis
-        self._has_ledger = has_ledger
         self._store = store
         self._records = records
         self._keyring = keyring
@@ -60,19 +63,24 @@ class TenantDirectory:
         self.rate_limits: dict[bytes, int] = {}  # Of the tenants that have one, by ID.
         self._source: object = None
         self._unreadable_row: SharedRecord | None = None
-        # Without a ledger: the latest row that a signed round is proven to hold.
+        # The latest row that a `TenantsProof` has proven.
         self._proven_row: SharedRecord | None = None
 
     def update(self) -> bool:
         """Return False if the store's tenants cannot be read, so that `tenants` is stale."""
         row = self._store.get_records().get(TENANTS_RECORD_KEY)
-        if self._proven_row and (row is None or row.version <= self._proven_row.version):
-            row = self._proven_row
+        trusted = find_latest_row(self._proven_row, self._store.get_trusted_tenants())
+        # From version 4, a lease proves that there is no later row.
+        if (
+            self._store.get_epoch().policy.rules_version >= 4
+            or find_latest_row(trusted, row) is trusted
+        ):
+            row = trusted
         source = row or self._list_published_files()
         if source == self._source:
             return True
         if isinstance(source, SharedRecord):
-            if not (self._has_ledger or source == self._proven_row):
+            if source is not trusted:
                 return False  # An honest source sends the proof first.
             try:
                 entry = msgspec.msgpack.decode(source.value, type=ChangeTenants)

@@ -121,7 +121,6 @@ class Gateway:
             keyring,
             genesis=genesis,
             tenants_path=config.tenants_path,
-            has_ledger=False,
         )
         self._usage_publisher = UsagePublisher(config.name, self._records, self._calls)
         self._rate_limits = RateLimits(store, self._records, self.tenant_directory)
@@ -157,7 +156,7 @@ class Gateway:
             self._calls,
             health=self._health,
             reporter=reporter,
-            has_archive=archive is not None,
+            uses_own_archive=self._uses_own_archive,
             tenant_directory=self.tenant_directory,
             get_progress=self._get_progress,
             tasks=self._tasks,
@@ -184,6 +183,9 @@ class Gateway:
             await self._drain_requests(task)
             task.cancel()
         await task
+
+    def _uses_own_archive(self) -> bool:
+        return self._archive is not None and self._sources.selected in (self._archive, None)
 
     def _publish_report(self, frame: bytes, names: list[str]) -> None:
         if self._peers:
@@ -317,7 +319,7 @@ class Gateway:
                 pools=[self._pools.general],
                 relays=self._relays,
                 frontends=self._frontends,
-                archives=[self._archive] if self._archive else [],
+                archives=[self._archive] if self._archive and self._uses_own_archive() else [],
             )
             self.store.served_model_ids = tuple(sorted(self._health.served_model_ids))
             self.store.is_congested = self.driver.executor.scheduler.is_congested()

@@ -26,7 +26,7 @@ class OperationService:
         *,
         health: Health,
         reporter: StatusReporter,
-        has_archive: bool,
+        uses_own_archive: Callable[[], bool],
         tenant_directory: TenantDirectory,
         get_progress: Callable[[], GatewayProgress],
         tasks: BackgroundTasks,
@@ -34,7 +34,7 @@ class OperationService:
         self._store_operations = store_operations
         self._health = health
         self._reporter = reporter
-        self._has_archive = has_archive
+        self._uses_own_archive = uses_own_archive
         self._process_collector = ProcessCollector(registry=None)
         self._tenant_directory = tenant_directory
         self._get_progress = get_progress
@@ -65,7 +65,7 @@ class OperationService:
                 # A gateway may have no source during an outage, and must still report them.
                 with suppress(UnavailableError):
                     network = await self._fetch_network_status(is_authenticated)
-                    if self._has_archive and isinstance(operation, messages.GetMetrics):
+                    if self._uses_own_archive() and isinstance(operation, messages.GetMetrics):
                         ledger_metrics = await self._perform_operation(
                             messages.GetLedgerMetrics(), is_authenticated
                         )

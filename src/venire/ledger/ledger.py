@@ -31,6 +31,7 @@ from venire.ledger.schema import (
     Tables,
     Version4State,
     VoidRow,
+    compute_tenants_hash,
 )
 from venire.ledger.store import KeyValueStore
 from venire.ledger.voids import Voids
@@ -560,6 +561,8 @@ class Ledger:
                 lagged_signature=lagged_signature,
             )
         else:
+            tenants_hash = compute_tenants_hash(tables.records.rows.get(TENANTS_RECORD_KEY))
+            effects = effects._replace(tenants_hash=tenants_hash)
             state_changes, leaves = encode_effects(effects, epoch.policy.rules_version), ()
             changes_hash = compute_effects_hash(state_changes, lagged_signature)
         self.header = header = Header(

@@ -4,6 +4,7 @@ A version 1 header covers the encoded entries and state rows of its round. Later
 """
 
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from typing import Any, Final, Literal, cast
 
 import msgspec
@@ -17,7 +18,7 @@ from venire.ledger.store import (
     Table,
     WriteBuffer,
 )
-from venire.protocol.encoding import Uint
+from venire.protocol.encoding import ZERO_HASH, Uint, hash_fields
 from venire.protocol.entries import ChangePolicy, ClockReading, LoggedEntry, PublicRound
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header
@@ -93,6 +94,12 @@ class SharedRecord(_Row, frozen=True):
     version: Uint
     value: bytes
     gateway: str  # Its last writer, or empty for the operator.
+
+
+@lru_cache(2)  # Each round needs it, and the value holds every tenant.
+def compute_tenants_hash(row: SharedRecord | None) -> bytes:
+    """Return `RoundEffects.tenants_hash` for the record under `TENANTS_RECORD_KEY`."""
+    return hash_fields("tenants", row.version, row.value) if row else ZERO_HASH
 
 
 class Departure(_Row, frozen=True):

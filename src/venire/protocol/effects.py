@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import starmap
 from typing import Any, Final, NamedTuple
 
-from venire.protocol.encoding import hash_fields
+from venire.protocol.encoding import ZERO_HASH, hash_fields
 from venire.protocol.limits import MAX_BATCH_SIZE
 from venire.protocol.payloads import decode_mask, encode_mask
 
@@ -14,8 +14,8 @@ _RUN: Final = struct.Struct(">QBQBH")
 _POSITION: Final = struct.Struct(">Q")
 # The earlier format begins with a count, whose first byte is 0.
 _VERSION_4_PREFIX: Final = b"\x04"
-# The prefix, the size of `state_hash`, and the numbers of runs and of bindings.
-_VERSION_4_HEAD: Final = struct.Struct(">cBII")
+# The prefix, the size of `state_hash`, the numbers of runs and of bindings, and `tenants_hash`.
+_VERSION_4_HEAD: Final = struct.Struct(">cBII32s")
 _VERSION_4_RUN: Final = struct.Struct(">QBQHH")
 _MASK_SIZE_BYTES: Final = MAX_BATCH_SIZE // 8
 _BINDING: Final = struct.Struct(f">Q{_MASK_SIZE_BYTES}s{_MASK_SIZE_BYTES}s")
@@ -47,15 +47,18 @@ class RoundEffects(NamedTuple):
     # The rest exists from version 4.
     bindings: Sequence[Binding] = ()  # In log order.
     state_hash: bytes = b""  # Empty unless the header commits to a checkpoint.
+    tenants_hash: bytes = ZERO_HASH  # Of the latest change of the tenants, if there is one.
 
 
 def encode_effects(effects: RoundEffects, rules_version: int) -> bytes:
     """`rules_version` is that of the round's own header."""
-    runs, positions, bindings, state_hash = effects
+    runs, positions, bindings, state_hash, tenants_hash = effects
     if rules_version < 4:
         parts = [_COUNT.pack(len(runs)), *starmap(_RUN.pack, runs)]
     else:
-        head = _VERSION_4_HEAD.pack(_VERSION_4_PREFIX, len(state_hash), len(runs), len(bindings))
+        head = _VERSION_4_HEAD.pack(
+            _VERSION_4_PREFIX, len(state_hash), len(runs), len(bindings), tenants_hash
+        )
         parts = [head, state_hash, *starmap(_VERSION_4_RUN.pack, runs)]
         parts += (
             _BINDING.pack(position, encode_mask(bound_mask), encode_mask(voided_mask))
@@ -74,10 +77,15 @@ def decode_effects(data: bytes) -> RoundEffects:
         return item_format.iter_unpack(data[start:offset])
 
     if data.startswith(_VERSION_4_PREFIX):
-        _, hash_size, run_count, binding_count = _VERSION_4_HEAD.unpack_from(data)
+        _, hash_size, run_count, binding_count, tenants_hash = _VERSION_4_HEAD.unpack_from(data)
         run_format, offset = _VERSION_4_RUN, _VERSION_4_HEAD.size
     else:
-        (run_count,), hash_size, binding_count = _COUNT.unpack_from(data), 0, 0
+        (run_count,), hash_size, binding_count, tenants_hash = (
+            _COUNT.unpack_from(data),
+            0,
+            0,
+            ZERO_HASH,
+        )
         run_format, offset = _RUN, _COUNT.size
     state_hash, offset = data[offset : offset + hash_size], offset + hash_size
     runs = list(starmap(OutcomeRun, read_items(run_format, run_count)))
@@ -86,7 +94,7 @@ def decode_effects(data: bytes) -> RoundEffects:
         for position, bound, voided in read_items(_BINDING, binding_count)
     ]
     positions = [position for (position,) in _POSITION.iter_unpack(data[offset:])]
-    return RoundEffects(runs, positions, bindings, state_hash)
+    return RoundEffects(runs, positions, bindings, state_hash, tenants_hash)
 
 
 def collect_certified_masks(runs: Iterable[OutcomeRun]) -> dict[int, int]:

@@ -88,7 +88,8 @@ class InboundPeer(MessageConnection[Query]):
         if not self.budget.queries.take_token(self.last_received_s):
             raise PeerError(f"{self.name} exceeded {MAX_QUERIES_PER_SECOND=}")
         is_subscription = isinstance(message, messages.SubscribeFailures)
-        if self._registry is mesh.new_connections:
+        # A gateway's feed must not replace the connection of its archive, which has the same name.
+        if self._registry is mesh.new_connections and not isinstance(message, messages.OpenFeed):
             self._register_connection(mesh.failure_subscribers if is_subscription else mesh.inbound)
         if not is_subscription:
             mesh.handle_query(self, message)

@@ -17,13 +17,15 @@ from venire.feed.interface import OutcomeCounts, RoundUpdate
 from venire.feed.lease import Lease
 from venire.feed.local import Adopt
 from venire.feed.messages import NO_RESPONSE
+from venire.feed.tenant_directory import find_latest_row
 from venire.gateway.config import GatewayConfig
 from venire.gateway.source.selection import Sources
 from venire.ledger.ledger import CompletedRound
-from venire.ledger.schema import SharedRecord
+from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord, compute_tenants_hash
 from venire.log.client import LogClient
 from venire.log.interface import LogUnavailableError
 from venire.protocol import bls
+from venire.protocol.effects import compute_effects_hash, decode_effects
 from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.entries import Accept, Commit, Entry, LoggedEntry, Settle, Sync, encode_record
 from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
@@ -67,6 +69,7 @@ class RemoteStore:
         self._loop = asyncio.get_running_loop()
         self._epoch = build_genesis_epoch(genesis.policy)
         self._records: dict[bytes, SharedRecord] = {}
+        self._signed_tenants: SharedRecord | None = None  # The latest that a header commits to.
         self._outcome_leaves: tuple[bytes, ...] = ()  # Of the latest round.
         self._log_clock = RemoteClock()
         self._applied_signatures: deque[bytes] = deque(maxlen=feed.REPLAYED_ROUND_COUNT)
@@ -91,6 +94,11 @@ class RemoteStore:
 
     def get_records(self) -> Mapping[bytes, SharedRecord]:
         return self._records
+
+    def get_trusted_tenants(self) -> SharedRecord | None:
+        archive = self._sources.archive
+        own_row = archive.records.get(TENANTS_RECORD_KEY) if archive else None
+        return find_latest_row(own_row, self._signed_tenants)
 
     def list_serving_peers(self) -> Collection[str]:
         source = self._sources.selected
@@ -159,17 +167,22 @@ class RemoteStore:
             source.add_records(message)
             if source is not self._sources.selected or not source.is_open:
                 continue
+            header, is_own = message.signed_header.header, source is self._sources.archive
+            if is_own and header.epoch < self._epoch.number:
+                continue  # Another archive has been further.
             try:
-                if source is self._sources.archive:
-                    self._round_time_s = self._loop.time()
-                else:
-                    await self._verify_round(message)
+                is_verified = is_own or await self._verify_round(message, source.records)
                 self._update_epoch(message)
             except VenireError as error:
                 logger.warning("invalid round", extra={"source": source.name, "error": error})
                 self._sources.penalize_source(source)
                 source.abort()
                 continue
+            if is_verified:
+                self._round_time_s, policy = self._loop.time(), self._epoch.policy
+                self.lease.handle_round(
+                    header, policy=policy, is_listed=policy.has_gateway(self.name)
+                )
             self._records, self._outcome_leaves = source.records, message.outcome_leaves
             yield self._apply_round(message)
 
@@ -222,16 +235,37 @@ class RemoteStore:
                 await self.append_entry(Sync(ZERO_HASH))
             await sleep_aligned(feed.HEARTBEAT_INTERVAL_S)
 
-    async def _verify_round(self, message: feed.FeedRound) -> None:
-        """A policy carries secrets and addresses, so each epoch is checked against the beacon."""
+    async def _verify_round(
+        self, message: feed.FeedRound, records: Mapping[bytes, SharedRecord]
+    ) -> bool:
+        """Return whether the header is proven, and its tenants are known. Only some are checked.
+
+        A policy carries secrets and addresses, so each epoch is checked against the beacon.
+        """
         header, signature = message.signed_header.header, message.signed_header.signature
-        is_due = header.time_ms > self._verified_time_ms + _VERIFICATION_INTERVAL_MS
-        if is_due or header.epoch != self._epoch.number:
-            if header.epoch < self._epoch.number or not await self._pools.beacon.submit(
-                bls.verify_signature, self._genesis.beacon_key, header.compute_hash(), signature
-            ):
-                raise VerificationError(f"round {header.round} is stale or has no valid signature")
-            self._verified_time_ms, self._round_time_s = header.time_ms, self._loop.time()
+        if not (
+            header.time_ms > self._verified_time_ms + _VERIFICATION_INTERVAL_MS
+            or header.epoch != self._epoch.number
+            or TENANTS_RECORD_KEY in message.records
+            or self.lease.awaits_header(header)
+        ):
+            return False
+        if header.epoch < self._epoch.number or not await self._pools.beacon.submit(
+            bls.verify_signature, self._genesis.beacon_key, header.compute_hash(), signature
+        ):
+            raise VerificationError(f"round {header.round} is stale or has no valid signature")
+        self._verified_time_ms = header.time_ms
+        if header.rules_version < 4:
+            if self._sources.archive:
+                raise VerificationError(f"round {header.round} does not commit to the tenants")
+            return True
+        if compute_effects_hash(message.effects, message.lagged_signature) != header.changes_hash:
+            raise VerificationError(f"round {header.round} has other effects")
+        row = records.get(TENANTS_RECORD_KEY)
+        if compute_tenants_hash(row) == decode_effects(message.effects).tenants_hash:
+            self._signed_tenants = find_latest_row(self._signed_tenants, row)
+            return True
+        return False  # An honest source has already sent a later change, whose round follows.
 
     def _update_epoch(self, message: feed.FeedRound) -> None:
         header = message.signed_header.header
@@ -254,8 +288,6 @@ class RemoteStore:
         header = message.signed_header.header
         self._sources.latest_round = header.round
         self._log_clock.add_reading(header.time_ms)
-        policy = self._epoch.policy
-        self.lease.handle_round(header, policy=policy, is_listed=policy.has_gateway(self.name))
         # A new source may repeat rounds. Unlike a round number, a signature cannot be predicted.
         if message.signed_header.signature in self._applied_signatures:
             message = replace(message, entries=[], unbound_keys=[], finished_keys=[], taken_keys=())

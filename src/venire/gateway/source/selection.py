@@ -1,4 +1,7 @@
-"""A gateway's connections to archives, one of which is its source at a time."""
+"""A gateway's connections to archives, one of which is its source at a time.
+
+A gateway with its own archive dials the others only while that is silent or behind.
+"""
 
 import asyncio
 import logging
@@ -71,13 +74,12 @@ class Sources(Inbox):
             self.latest_round = 0
 
     def select_source(self, epoch: Epoch) -> None:
-        selected: SourceConnection | None
-        call_target: SourceConnection | None
-        if archive := self.archive:
+        selected, call_target = (
+            self._choose_peers(epoch) if self._needs_peers(epoch) else (None, None)
+        )
+        if (archive := self.archive) and (archive.is_usable() or selected is None):
             is_stalled = archive.silent_interval_count > _MAX_ARCHIVE_SILENT_INTERVAL_COUNT
             selected = call_target = None if is_stalled else archive
-        else:
-            selected, call_target = self._choose_peers(epoch)
         if selected is not self.selected:
             if self.selected:
                 self.selected.send_message(feed.Subscribe(None))
@@ -87,6 +89,16 @@ class Sources(Inbox):
             self.results.put_nowait([])  # Its consumer repeats the unanswered calls.
         self.selected, self.call_target = selected, call_target
 
+    def _needs_peers(self, epoch: Epoch) -> bool:
+        """Before rules version 4, another gateway's archive could hide a revoked API key."""
+        if (archive := self.archive) is None:
+            return True
+        rules_version = max(epoch.policy.rules_version, archive.heartbeat.proposed_rules_version)
+        if rules_version >= 4 and not archive.is_usable():
+            return True
+        self._dialers.set_targets(())
+        return False
+
     def _choose_peers(
         self, epoch: Epoch
     ) -> tuple[SourceConnection | None, SourceConnection | None]:
@@ -95,9 +107,11 @@ class Sources(Inbox):
         addresses |= {
             peer.name: peer.address for peer in self._config.peers if peer.role == "gateway"
         }
+        if self.archive:
+            addresses.pop(self.archive.name, None)
         self._dialers.set_targets(addresses.items())
         light_names = [spec.name for spec in policy.gateways if not spec.has_ledger]
-        offset = sum(name < self._config.name for name in light_names) % len(addresses)
+        offset = sum(name < self._config.name for name in light_names) % max(len(addresses), 1)
         names, now_s = [*addresses][offset:] + [*addresses][:offset], self._loop.time()
         names.sort(key=lambda name: max(self._penalty_ends_s.get(name, 0), now_s))
         connections = list(filter(None, map(self._connections.get, names)))
