@@ -22,6 +22,7 @@ from tests.simulation.loop import CURRENT_PROCESS, _Handle
 from venire.cluster.bench.texts import derive_text, generate_texts
 from venire.ledger import rocks
 from venire.protocol.api import Submission
+from venire.protocol.limits import RULES_VERSION
 from venire.runtime import tune_garbage_collector
 
 GATEWAY_NAMES = {"ledger": "gateway-0", "light": "gateway-1"}
@@ -51,10 +52,10 @@ class TimedContext:
 
 
 class RocksCluster(SimulatedCluster):
-    def open_store(self, process):
+    def open_store(self, process, directory):
         if process.name == "gateway-0":
             return RocksStore(self.directory / "store")
-        return super().open_store(process)
+        return super().open_store(process, directory)
 
 
 async def send_call(frontend, submissions, call_type, statuses):
@@ -84,7 +85,8 @@ async def send_calls(frontend, calls, call_type, rate, statuses):
 @click.option("--rate", default=8000, help="Requests a second of virtual time.")
 @click.option("--count", "request_count", default=16_000)
 @click.option("--profile", "profiled_role", type=click.Choice(list(GATEWAY_NAMES)))
-def main(origin, call_type, rate, request_count, profiled_role):
+@click.option("--rules-version", default=RULES_VERSION)
+def main(origin, call_type, rate, request_count, profiled_role, rules_version):
     def initialize_handle(handle, *arguments):
         initialize(handle, *arguments)
         handle.context = TimedContext(handle.context)
@@ -95,10 +97,12 @@ def main(origin, call_type, rate, request_count, profiled_role):
     ]
     calls = [submissions[start : start + size] for start in range(0, request_count, size)]
     tune_garbage_collector()
-    with RocksCluster(gateway_count=1, light_gateway_count=1, epoch_duration_ms=5000) as cluster:
+    with RocksCluster(
+        gateway_count=1, light_gateway_count=1, epoch_duration_ms=5000, rules_version=rules_version
+    ) as cluster:
         for _ in range(10):
             cluster.add_node()
-        assert Clients(cluster).wait_for_service(timeout_s=30)
+        assert Clients(cluster).wait_for_service(timeout_s=30), cluster.loop.errors
         initialize, _Handle.__init__ = _Handle.__init__, initialize_handle
         if profiled_role:
             TimedContext.profiles[GATEWAY_NAMES[profiled_role]] = profile = cProfile.Profile()
