@@ -27,7 +27,16 @@ from venire.log.interface import LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.effects import compute_effects_hash, decode_effects
 from venire.protocol.encoding import ZERO_HASH
-from venire.protocol.entries import Accept, Commit, Entry, LoggedEntry, Settle, Sync, encode_record
+from venire.protocol.entries import (
+    Accept,
+    Commit,
+    Entry,
+    LoggedEntry,
+    Settle,
+    Sync,
+    Void,
+    encode_record,
+)
 from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import MAX_RULES_VERSION
@@ -247,6 +256,7 @@ class RemoteStore:
             header.time_ms > self._verified_time_ms + _VERIFICATION_INTERVAL_MS
             or header.epoch != self._epoch.number
             or TENANTS_RECORD_KEY in message.records
+            or any(isinstance(logged.entry, Void) for logged in message.entries)
             or self.lease.awaits_header(header)
         ):
             return False
