@@ -5,6 +5,7 @@ import shutil
 from contextlib import closing, suppress
 from itertools import count
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
@@ -173,3 +174,13 @@ async def test_move_that_cannot_write_loses_nothing_and_leaves_no_file(tmp_path,
         assert (read_rows(store), list(tmp_path.glob("payloads/*"))) == (rows, [])
         await store.purge_in_thread()
         assert read_rows(store) == rows
+
+
+async def test_scan_reads_no_index_of_a_deleted_range(tmp_path):
+    with closing(RocksStore(tmp_path)) as store:
+        store.write(build_rows(range(40)))
+        await move_all_payloads(store)
+        store.delete_range(encode_key(0), encode_key(36))
+        with patch.object(store._payloads, "_get_row", wraps=store._get_row) as get_row:
+            assert read_rows(store) == build_rows(range(36, 40))
+        assert get_row.call_count == 2  # The first and the last of five.

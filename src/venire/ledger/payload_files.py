@@ -9,8 +9,9 @@ import time
 import zlib
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
+from functools import cache
 from pathlib import Path
-from typing import Final, TypeAlias
+from typing import TypeAlias, cast
 
 from msgspec import Struct
 
@@ -19,24 +20,41 @@ from venire.errors import VenireError
 # A payload's offset, its size and its checksum.
 Location: TypeAlias = tuple[int, int, int]
 
-_LOCATION: Final = struct.Struct(">III")
-
 
 class DamagedPayloadFileError(VenireError):
     """A payload file is missing or truncated, or a payload does not match its checksum."""
 
 
 class FileIndex(Struct, frozen=True, array_like=True, gc=False):
+    """Its records have one size, so that a lookup decodes only a few."""
+
     number: int
-    size_bytes: int  # An interrupted update can leave further bytes, which the next one removes.
-    keys: list[bytes]  # Sorted.
-    encoded_locations: bytes
+    size_bytes: int = 0  # An interrupted update can leave more, which the next one removes.
+    max_key_size_bytes: int = 0
+    records: bytes = b""  # Each key with its location, in key order.
+
+    def count_payloads(self) -> int:
+        return len(self.records) // _get_record_format(self.max_key_size_bytes).size
+
+    def get_key(self, record_index: int) -> bytes:
+        record_format = _get_record_format(self.max_key_size_bytes)
+        offset = record_index * record_format.size
+        return cast("bytes", record_format.unpack_from(self.records, offset)[0])
+
+    def get_last_key(self) -> bytes:
+        return self.get_key(self.count_payloads() - 1)
 
     def iterate_locations(self, start: bytes = b"") -> Iterator[tuple[bytes, Location]]:
         """Yield the keys from `start` on."""
-        first = bisect_left(self.keys, start)
-        data = memoryview(self.encoded_locations)[first * _LOCATION.size :]
-        return zip(self.keys[first:], _LOCATION.iter_unpack(data), strict=True)
+        record_format = _get_record_format(self.max_key_size_bytes)
+        first = bisect_left(range(self.count_payloads()), start, key=self.get_key)
+        records = record_format.iter_unpack(memoryview(self.records)[first * record_format.size :])
+        return ((record[0], record[1:]) for record in records)
+
+
+@cache
+def _get_record_format(max_key_size_bytes: int) -> struct.Struct:
+    return struct.Struct(f">{max_key_size_bytes + 1}pIII")
 
 
 def format_file_name(number: int) -> str:
@@ -86,6 +104,6 @@ def update_file(
         # A backup recognizes a changed file by this time. The kernel's advances only in ticks.
         os.utime(file.fileno(), ns=(time.time_ns(),) * 2)
         os.fsync(file.fileno())
-    keys = sorted(locations)
-    encoded_locations = b"".join([_LOCATION.pack(*locations[key]) for key in keys])
-    return FileIndex(index.number, size_bytes, keys, encoded_locations)
+    record_format = _get_record_format(max_key_size_bytes := max(map(len, locations)))
+    records = b"".join([record_format.pack(key, *locations[key]) for key in sorted(locations)])
+    return FileIndex(index.number, size_bytes, max_key_size_bytes, records)

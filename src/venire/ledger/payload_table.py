@@ -9,6 +9,7 @@ Each file covers the keys after the previous file's *bound*, through its own.
 
 import heapq
 import os
+from bisect import bisect_left
 from collections.abc import Callable, Iterator, Mapping
 from itertools import groupby, islice, takewhile
 from operator import itemgetter
@@ -94,7 +95,7 @@ class _Budget:
 
 
 class PayloadTable:
-    """Only one thread at a time changes the files. Others may read meanwhile."""
+    """One thread plans a move and changes the files, while the event loop reads and writes."""
 
     def __init__(
         self,
@@ -106,7 +107,9 @@ class PayloadTable:
         self._get_row, self._scan_rows = get_row, scan_rows
         data = get_row(_RANGES_KEY)
         self.deleted_ranges = msgspec.msgpack.decode(data, type=list[KeyRange]) if data else []
-        sizes_bytes = self.list_file_sizes()
+        files = self._list_files()
+        self._bounds = sorted(bound for bound, _ in files.values())
+        sizes_bytes = {name: size_bytes for name, (_, size_bytes) in files.items()}
         self._next_number = 1 + int(max(sizes_bytes, default="0").partition(".")[0])
         # Files that no index names, as a crash or a failed move leaves them.
         self.unused_names: set[str] = set()
@@ -119,25 +122,23 @@ class PayloadTable:
             raise DamagedPayloadFileError(f"{self._directory / min(sizes_bytes)} is missing")
 
     def list_file_sizes(self) -> dict[str, int]:
+        return {name: size_bytes for name, (_, size_bytes) in self._list_files().items()}
+
+    def _list_files(self) -> dict[str, tuple[bytes, int]]:
         return {
-            key.removeprefix(_FILE_PREFIX).decode(): _FILE_DECODER.decode(data)[1]
+            key.removeprefix(_FILE_PREFIX).decode(): _FILE_DECODER.decode(data)
             for key, data in self._scan_rows(_FILE_PREFIX, _FILE_PREFIX + b"\xff")
         }
 
-    def encode_ranges(self, ranges: list[KeyRange]) -> dict[bytes, bytes | None]:
-        """Return the write after which `deleted_ranges` must be `ranges`."""
+    def set_deleted_ranges(self, ranges: list[KeyRange]) -> dict[bytes, bytes | None]:
+        """Return the changes that the caller must write."""
+        self.deleted_ranges = ranges
         return {_RANGES_KEY: msgspec.msgpack.encode(ranges) if ranges else None}
 
     def is_range_deleted(self, key: bytes) -> bool:
         return any(start <= key < stop for start, stop in self.deleted_ranges)
 
     def get(self, key: bytes) -> bytes | None:
-        try:
-            return self._read_payload(key)
-        except DamagedPayloadFileError:
-            return self._read_payload(key)  # Another thread may have moved a newer row meanwhile.
-
-    def _read_payload(self, key: bytes) -> bytes | None:
         if (row := self._get_row(key)) is not None:
             return row or None
         for _, index in islice(self._scan_indexes(key), 1):
@@ -153,10 +154,14 @@ class PayloadTable:
                 yield key, payload
 
     def _scan_files(self, start: bytes, stop: bytes) -> Rows:
-        for bound, index in self._scan_indexes(start):
-            yield from self._scan_file(index, start, stop)
-            if bound >= stop:
+        while True:
+            # A pruned range can cover thousands of files until they are deleted.
+            for range_start, range_stop in sorted(self.deleted_ranges):
+                start = range_stop if range_start <= start < range_stop else start
+            if start >= stop or (item := next(self._scan_indexes(start), None)) is None:
                 return
+            yield from self._scan_file(item[1], start, stop)
+            start = item[0] + b"\x00"
 
     def _scan_file(self, index: FileIndex, start: bytes, stop: bytes) -> Rows:
         try:
@@ -165,8 +170,8 @@ class PayloadTable:
                 yield key, payload
         except DamagedPayloadFileError:
             # A move zeroes the payloads that rows hide, and then outdates `index`.
-            for key in index.keys:
-                if start <= key < stop and (current_payload := self.get(key)):
+            for key, _ in index.iterate_locations(start):
+                if key < stop and (current_payload := self.get(key)):
                     yield key, current_payload
 
     def _read_range(self, index: FileIndex, start: bytes, stop: bytes) -> Rows:
@@ -176,8 +181,12 @@ class PayloadTable:
 
     def _scan_indexes(self, start: bytes) -> Iterator[tuple[bytes, FileIndex]]:
         """Begin with the file that covers `start`."""
-        for key, data in self._scan_rows(_INDEX_PREFIX + start, _INDEX_PREFIX + b"\xff"):
-            yield key.removeprefix(_INDEX_PREFIX), _INDEX_DECODER.decode(data)
+        while (bound_index := bisect_left(self._bounds, start)) < len(self._bounds):
+            bound = self._bounds[bound_index]
+            if (data := self._get_row(_INDEX_PREFIX + bound)) is None:
+                raise DamagedPayloadFileError(f"the index of the file with {bound=} is missing")
+            yield bound, _INDEX_DECODER.decode(data)
+            start = bound + b"\x00"
 
     def verify_file(self, name: str) -> None:
         bound, _ = _FILE_DECODER.decode(self._get_row(_FILE_PREFIX + name.encode()) or b"")
@@ -214,7 +223,7 @@ class PayloadTable:
         last_bound, last_index, *_ = changes[-1]
         next_key = (rows[-1][0] if rows else last_bound) + b"\x00"
         is_beyond_files = last_bound == END_KEY and (
-            last_index is None or last_index.keys[-1] < next_key
+            last_index is None or last_index.get_last_key() < next_key
         )
         move = Move({}, rows, [], next_key, is_beyond_files)
         first_number = self._next_number
@@ -228,7 +237,7 @@ class PayloadTable:
                     move.replaced_names.append(old_name)
             for index in new_indexes:
                 keeps_bound = index is new_indexes[-1] and not _is_full(index, change.bound)
-                bound = change.bound if keeps_bound else index.keys[-1]
+                bound = change.bound if keeps_bound else index.get_last_key()
                 file_key = _FILE_PREFIX + format_file_name(index.number).encode()
                 move.index_changes[_INDEX_PREFIX + bound] = msgspec.msgpack.encode(index)
                 move.index_changes[file_key] = msgspec.msgpack.encode((bound, index.size_bytes))
@@ -263,18 +272,20 @@ class PayloadTable:
         return indexes
 
     def _create_file(self, payloads: Mapping[bytes, bytes]) -> FileIndex:
-        index = FileIndex(self._next_number, 0, [], b"")
+        index = FileIndex(self._next_number)
         self._next_number += 1
         self.unused_names.add(format_file_name(index.number))
         return update_file(self._directory, index, {}, payloads)
 
     def finish_move(self, move: Move) -> None:
         """Call this once `move.index_changes` are written."""
-        self.unused_names.difference_update(
-            key.removeprefix(_FILE_PREFIX).decode()
-            for key in move.index_changes
-            if key.startswith(_FILE_PREFIX)
-        )
+        for key, row in move.index_changes.items():
+            if key.startswith(_FILE_PREFIX):
+                self.unused_names.discard(key.removeprefix(_FILE_PREFIX).decode())
+                continue
+            first = bisect_left(self._bounds, bound := key.removeprefix(_INDEX_PREFIX))
+            stop = first + (self._bounds[first : first + 1] == [bound])
+            self._bounds[first:stop] = [bound] if row else []
         self.unused_names.update(move.replaced_names)
 
     def delete_unused_files(self) -> None:
@@ -288,5 +299,5 @@ class PayloadTable:
 
 def _is_full(index: FileIndex, bound: bytes) -> bool:
     return bound == END_KEY and (
-        index.size_bytes >= _FULL_SIZE_BYTES or len(index.keys) >= _FULL_PAYLOAD_COUNT
+        index.size_bytes >= _FULL_SIZE_BYTES or index.count_payloads() >= _FULL_PAYLOAD_COUNT
     )

@@ -60,8 +60,7 @@ class Purger:
             key = key_range[0]
             while move := await self._run_move(partial(table.plan_range_deletion, key_range, key)):
                 key = move.next_key
-            self._rows.write(table.encode_ranges(table.deleted_ranges[1:]))
-            table.deleted_ranges = table.deleted_ranges[1:]
+            self._rows.write(table.set_deleted_ranges(table.deleted_ranges[1:]))
         key = PAYLOAD_PREFIX
         while move := await self._run_move(partial(table.plan_row_move, key)):
             await self._delete_moved_rows(move)

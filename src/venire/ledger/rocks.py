@@ -423,11 +423,11 @@ class RocksStore:
         shutil.rmtree(staged_rows)
 
     def delete_range(self, start: bytes, stop: bytes) -> None:
-        ranges = self._payloads.deleted_ranges
+        payloads, changes = self._payloads, {}
         if start.startswith(PAYLOAD_PREFIX):
-            ranges = [*ranges, (start, stop)]
-        self._write_rows(self._payloads.encode_ranges(ranges), deleted_range=(start, stop))
-        self._payloads.deleted_ranges = ranges
+            # This comes first, because the rows may hide zeroed payloads from the other thread.
+            changes = payloads.set_deleted_ranges([*payloads.deleted_ranges, (start, stop)])
+        self._write_rows(changes, deleted_range=(start, stop))
 
     def sync(self) -> None:
         """Make every earlier write durable."""
