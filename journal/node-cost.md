@@ -158,3 +158,20 @@ Separate runs on a busy machine differ by more than these gains, so the kernels 
 | With steps of 50 ms | 5,505 | 8,841 | 11,217 |
 
 The kernel saves a node 7%, 10% and 12%. Longer steps would save up to 4% more for the largest tasks, but each acknowledgement can wait for a step, and so would every timeout.
+
+## Another interpreter
+
+The CPython 3.11.7 of these machines is built without profile-guided optimization. conda-forge's builds have it. `benchmarks.node --nodes 40 --rate 60 --batch-size 17` ran with all three at once on three Ice Lake cores, twice:
+
+| µs per task | 3.11.7 | 3.11, optimized | 3.14.8, optimized |
+| --- | --- | --- | --- |
+| Node | 2,017; 1,931 | 1,999; 1,846 | 1,930; 1,882 |
+| Relay | 238; 202 | 239; 195 | 242; 205 |
+
+A node gains 1 to 4%, and a relay nothing. With cold caches, the interpreter probably waits for memory, which those builds do not change. Whole clusters of 200 nodes ran and passed their checks on 3.13 and 3.14. There, a gateway's loop took
+about a tenth less per batch of equal size, which is within the noise of two runs. That does not justify requiring an interpreter.
+
+## The emulated machine
+
+It woke once per four requests, each time with cold caches. With a whole task in one step, a node's real CPU time fell from 3.4 to 2.5 ms per task of 13 to 15 requests (`venire bench --nodes 150 --segment-ms 16`, one run each).
+That helps only benchmarks. It makes the emulation slightly pessimistic, since no task can overtake a running one.

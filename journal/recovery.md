@@ -1,0 +1,76 @@
+# Recovery at the peak
+
+## Problem
+
+Three failures had not been run against the scheduler of [whole-pool](whole-pool.md): a rolling restart of the gateways, a mass failure, and the loss of all caches.
+
+## Method
+
+One 32-core EPYC machine ran 4,000 nodes, 3 gateways, 5 signers and etcd with TLS, at span 1. A fifth of the nodes followed `mixed` from the start, and 5% were paused.
+The Python client, with its retries, offered 30,000 clauses a minute in an open loop, and did not verify the certificates. Latency counts from the scheduled time.
+
+- **Rolling restart:** each gateway in turn is stopped, started, and awaited until `/readyz` succeeds.
+- **Mass failure:** a third of the nodes, a gateway, two signers and the log's leader are killed, and restarted after 10 s. That repeats every 27 s. Killing 1,333 processes itself takes 1.1 to 1.5 s and most cores.
+- **Lost caches:** under `benchmarks.wide_area`, a firewall rule drops all packets between nodes.
+
+Each figure is one run. "Simulated" is `python -m benchmarks.executor mass-failure --strategy NAME`.
+
+## A rolling restart
+
+At 36260ad, 4% of the requests were not certified, and the others had a p99 of up to 20 s. Each gateway was ready with 1,200 nodes, about 5 s after its start, and the rest took 8 s more.
+Meanwhile its committees had 88 members instead of 38, and its checks slowed the pool that the other two shared. The next gateway was already stopping.
+
+A gateway now leaves requests to a serving peer until 90% of the roster has connected, or the count stops growing. That ends once and for all, or two that start together would wait for each other in turn.
+Comparing with the peers' counts would be more exact, but one peer could then keep a gateway from serving.
+
+## A mass failure
+
+At 36260ad the network collapsed: 840, 6,200 and 7,500 answers a minute in the 10 s after three kills. Checks took 3 to 7 s **while up to 26 cores were idle**.
+
+The simulator's `crashes` case had a p99 of 340 ms with `mixed`, because it lacked the log's failover. With a stall of 1.5 s and cores a third slower it collapsed too, even under `withhold`. A trace of each batch showed this chain:
+
+1. During the stall, each gateway starts about nine batches, which all draw when it ends.
+2. That burst raises a draw's median from 15 to 600 ms. The late messages raise `timeout_factor` to 3.3, and the missing ones the back-off. Timeouts reach their limit of 3 s.
+3. The burst is over after a second, but a dead or lying member is awaited for those 3 s, and so is one in each extension.
+4. The window reads that as load, and shrinks to one batch of 13 at a time.
+
+Below three fifths of the roster, every backed-off node is also readmitted at once, so the liars are in every committee.
+
+| Simulated: certified; p99 ms | `mixed` | `postpone` | `withhold` |
+| --- | --- | --- | --- |
+| Before | 79%; 6,325 | 34%; 7,495 | 87%; 5,167 |
+| Members that missed two tasks are asked, but not counted on | 50%; 8,029 | 37%; 6,363 | 87%; 6,382 |
+| **That, and an extension once the votes have ceased** | 100%; 2,786 | 100%; 3,706 | 100%; 4,669 |
+| That, with the window that starts no batch during a stall | 100%; 2,877 | 100%; 5,932 | 100%; 2,407 |
+
+Wrong guess: that the readmitted liars were the cause. The second row shows no gain, since nobody has a record in the first seconds. It stays for the rest of an outage, in which they cannot be excluded. The third row was not run without it.
+
+The new rule uses the slowest vote instead of the median. A queue that is still draining keeps producing votes, so a gap shows that it has ended. With n votes, a gap of 4/√n of the time so far is unlikely by chance.
+It only extends the committee. The member stays awaited, so its penalty is as before, and a liar that votes early causes at most one extension per round. Two details mattered:
+
+- A replaced member must count toward the failure rate at once. Otherwise the rate fell to 0, and a committee under `postpone` needed up to 14 rounds.
+- An extension of one member has no votes to compare with, so the draw's own tail bounds it.
+
+Without a failure it costs nothing. Simulated p99 and members asked, before and after: the peak with `mixed` 264 and 214 ms at 39.3; the emulated pool on 1,000 nodes 1,208 and 1,206 ms at 41.8 and 41.9;
+three sites 626 and 562 ms; `minilm-turn` 1,269 and 957 ms.
+
+## Lost caches
+
+With 200 caches and 2,000 nodes, goodput fell to 540 a minute, and the uplink of 400 Mbit/s carried 30. That run was already overloaded before the loss, but the cause is plain: 20 s later, nearly every task still went
+to the caches first and then fell back. A failed blob suspends its six caches, so the next blob and each extension chose six others, and every check took 2 to 3 s. That closed the window, which slowed the search further.
+
+A circuit breaker now sends everything directly after four of six consecutive blobs have failed. It probes with one committee, and closes only on a majority of votes from members that did not ask the gateway, which
+the dishonest cannot supply. Probing with all traffic would close the window again each time.
+
+## New lies
+
+| Simulated: mean check ms; p99 ms | The peak | The emulated pool on 1,000 nodes |
+| --- | --- | --- |
+| `mixed` | 24; 214 | 386; 1,226 |
+| `feign-busy`: declines with a backlog that explains it | 21; 197 | 452; 1,186 |
+| **`feign-queue`**: promises 1 to 8 times the usual time, states no backlog and a fast machine, and keeps its word | 84; 284 | 521; 1,852 |
+
+`feign-queue` is never sanctioned or excluded, because only lateness beyond a stated time counts as slowness. Its delay is bounded, but it lasts. It is in `venire.cluster.dishonest`, and not in `mixed`, whose composition the fault tests' seeds depend on.
+
+The simulated cluster's tasks took no time, so no node there had ever acknowledged one. With slow nodes and lost frames, the first run found that a batch retained its texts for up to 75 s: losses had inflated the time to live, and a skipped liar
+was held to a promise of that length. A promise that ends over 6 s and one task later is now ignored.
