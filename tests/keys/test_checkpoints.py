@@ -4,12 +4,18 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.gateway.test_tenant_directory import FIRST, list_accepted_keys, store_tenant
 from tests.keys.networks import start_network
 from tests.keys.test_binding import repeat_bindings
 from tests.simulation.sockets import read_message_type
-from venire.feed.errors import ConflictError, UnavailableError, UnknownRequestError
+from tests.simulation.storage import DiskStore
+from venire.feed.errors import ConflictError, PrunedError, UnavailableError, UnknownRequestError
+from venire.ledger.checkpoints import list_signed_rounds
 from venire.ledger.key_shards import RECORD_SIZE_BYTES
+from venire.ledger.keys import read_key_batches
+from venire.ledger.schema import TENANTS_RECORD_KEY
 from venire.protocol import bls
+from venire.protocol.entries import Erase, ErasureTarget, encode_record
 from venire.replica.checkpoints import download, serving
 from venire.replica.messages import FetchRounds, Response
 from venire.transport.messaging import encode_message
@@ -221,3 +227,71 @@ def test_checkpoint_does_not_bypass_a_signers_admission(history):
         process.resume()
     history.wait_until(lambda: shares)
     history.assert_guarantees()
+
+
+def test_archive_reads_no_message_of_its_gateway_once_its_store_is_closed(history, monkeypatch):
+    """The error would close the connection, and the gateway would exit instead of restarting."""
+
+    def close_store(store):
+        if store is machine.store:
+            connection = history.cluster.archives[machine.process]._local
+            is_reading.append(connection.transport.protocol is connection)
+
+    machine, is_reading = history.machines["gateway-0"], []
+    history.replace_disk("gateway-0")
+    monkeypatch.setattr(DiskStore, "close", close_store)
+    history.wait_until(lambda: is_reading)
+    assert is_reading == [False]
+
+
+@pytest.mark.parametrize("round_count", [0, 170], ids=["among_the_signatures", "older"])
+def test_archive_that_starts_from_a_checkpoint_proves_the_tenants(round_count):
+    with start_network() as network:
+        cluster = network.cluster
+        network.append_rounds(100 - cluster.read_signed_round("gateway-1"))
+        store_tenant(cluster, keys=[FIRST])
+        network.append_rounds(225 + round_count - cluster.read_signed_round("gateway-1"))
+        block_backfill(network, "gateway-0")
+        network.replace_disk("gateway-0")
+        assert network.clients.wait_for_service(timeout_s=10)
+        tables, start = cluster.read_tables("gateway-0"), network.read_history_start("gateway-0")
+        number = tables.records.rows[TENANTS_RECORD_KEY].version
+        assert (number in list_signed_rounds(start.round)) == (round_count == 0)
+        assert tables.read_public_round(number) == cluster.read_tables(
+            "gateway-1"
+        ).read_public_round(number)
+        assert (
+            list_accepted_keys(cluster, "gateway-0")
+            == list_accepted_keys(cluster, "gateway-1")
+            != []
+        )
+
+
+def test_erasure_and_pruning_of_omitted_rounds_reach_every_replica(history):
+    cluster, tables = history.cluster, history.cluster.read_tables("gateway-1")
+    first, last = [batch.position for batch in read_key_batches(tables, range(10**4))][-2:]
+    pruned = tables.rounds[1].header
+    history.append_rounds(160)
+    history.wait_until(lambda: history.read_history_start("signer-1").round > 0)
+    unblock_backfill = block_backfill(history, "gateway-0")
+    for name in ("gateway-0", "signer-0"):
+        history.replace_disk(name)
+    assert history.clients.wait_for_service(timeout_s=10)
+    targets = tuple(ErasureTarget(position, b"\xff" * 32) for position in (first, last))
+    policy = replace(
+        cluster.keys.genesis.policy, sequence=1, pruned_round=1, pruned_position=pruned.log_position
+    )
+    for entry in (
+        Erase(gateway="gateway-1", nonce=bytes(32), targets=targets),
+        cluster.keys.sign_policy(policy),
+    ):
+        cluster.log.append_record(encode_record(entry))
+    history.loop.run_for(3)
+    assert cluster.read_header("gateway-0").policy_hash == policy.compute_hash()
+    unblock_backfill()
+    history.wait_until(lambda: history.read_history_start("gateway-0").round == 0, timeout_s=40)
+    assert history.clients.wait_for_service(timeout_s=10)
+    assert history.call_gateway("gateway-0", OLD_IDS[-1]).error is PrunedError
+    assert history.loop.errors == []
+    for machine in cluster.list_machines("gateway", "signer"):
+        assert cluster.read_tables(machine.name).payloads.get(last) is None

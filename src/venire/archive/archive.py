@@ -79,8 +79,17 @@ class Archive:
     async def _wait_for_stop(self) -> None:
         await self._local.stop_event.wait()
 
+    async def _stop_reading_on_exit(self) -> None:
+        """A message after the store is closed would end the connection before `ArchiveExit`."""
+        try:
+            await asyncio.Event().wait()
+        finally:
+            if self._local.is_open:
+                self._local.transport.set_protocol(asyncio.Protocol())
+
     async def _run_parts(self) -> None:
         await self.follower.run(
+            self._stop_reading_on_exit(),
             self._tasks.run(),
             self._follow_rounds(),
             self.follower.lease.run(),
