@@ -112,6 +112,14 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.member }} will be full in {{ $value | humanizeDuration }}."
 
+      # A signer normally keeps 12,288 rounds at most. This is 80 minutes of the peak.
+      - alert: VenireRoundsNotArchived
+        expr: venire_signed_round - (venire_first_round > 1) > 500000
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is still backfilling, or cannot drop rounds that a gateway lacks."
+
       - alert: VenireScrapeFailing
         expr: up{job=~"venire.*"} == 0
         for: 2m

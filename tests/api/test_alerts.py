@@ -46,6 +46,11 @@ CASES = {
         {DISK.format("signer-4"): f"{2 * 86_400}+0"},
         ["DiskFilling", "DiskAlmostFull"],
     ),
+    "whole history": ({"venire_signed_round": "900000+0"}, []),
+    "long backfill": (
+        {"venire_signed_round": "900000+0", "venire_first_round": "4097+0"},
+        ["RoundsNotArchived"],
+    ),
     "no gateways": ({"up": "0+0"}, ["NoAnswers", "ScrapeFailing"]),
     "refusals": (REQUESTS | {"venire_refused_total": "0+20"}, ["RequestsRefused"]),
     "catch-up": ({"venire_refused_total": "0+20", "venire_gateway_ready": "0+0"}, []),

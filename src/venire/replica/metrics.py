@@ -17,6 +17,7 @@ class _LedgerCollector(Collector):
         ledger, header = self._replica.ledger, self._replica.signed_header
         for name, description, value in (
             ("signed_round", "Latest round with a beacon signature", header.round),
+            ("first_round", "Oldest stored round", ledger.get_first_round()),
             ("log_time_seconds", "Log time of that round", header.time_ms / 1000),
             ("epoch", "Current epoch", header.epoch),
             ("roster_size", "Nodes from which committees are drawn", header.roster_size),

@@ -20,7 +20,7 @@ from venire.ledger.rocks import RocksStore, delete_store_files, lock_directory, 
 from venire.ledger.store_errors import CorruptStoreError
 from venire.protocol.policy import Genesis
 from venire.replica.checkpoints.backfill import adopt_backfilled_store
-from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME
+from venire.replica.config import KEYS_DIRECTORY_NAME, RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 
 logger = logging.getLogger(__name__)
 
@@ -98,7 +98,10 @@ def list_stores(data_directory: Path) -> list[Path]:
     """Return none if a signer has used `data_directory`, because they may be its own."""
     if any(data_directory.glob("*.headers-v1")):
         return []
-    paths = [data_directory / name for name in (STORE_DIRECTORY_NAME, RESTORE_DIRECTORY_NAME)]
+    paths = [
+        data_directory / name
+        for name in (STORE_DIRECTORY_NAME, RESTORE_DIRECTORY_NAME, KEYS_DIRECTORY_NAME)
+    ]
     return [*list_quarantined_stores(data_directory), *filter(Path.exists, paths)]
 
 

@@ -29,6 +29,7 @@ _STEP_ENTRY_COUNT: Final = 512
 _COMMIT_INTERVAL_S: Final = 1.0
 # A restart repeats the entries since the last save, which also follows each checkpoint.
 _SAVE_INTERVAL_S: Final = 60.0
+_MAX_UNSAVED_KEY_COUNT: Final = 300_000
 _SCRUB_INTERVAL_S: Final = 2.0
 _SCRUB_ROW_COUNT: Final = 4096
 
@@ -61,6 +62,7 @@ class KeySet:
         self._evicted_position = 0
         # The files may hold the state of this position, and of no later one.
         self.saved_position = 0
+        self._unsaved_key_count = 0
         self._first_position = 0  # When the store was opened.
         self._is_open = False
         # Whether the set has reached the ledger. Before version 4, it then stays a second behind.
@@ -209,7 +211,11 @@ class KeySet:
                 has_more = await self._fill_step()
                 checkpoint_count = len(self.progress.keys_hashes)
                 has_more |= await self._commit_step()
-                if len(self.progress.keys_hashes) > checkpoint_count or self._loop.time() >= save_s:
+                if (
+                    len(self.progress.keys_hashes) > checkpoint_count
+                    or self._loop.time() >= save_s
+                    or self._unsaved_key_count >= _MAX_UNSAVED_KEY_COUNT
+                ):
                     await self._save_store()
                     save_s = self._loop.time() + _SAVE_INTERVAL_S
             if not has_more:
@@ -262,6 +268,7 @@ class KeySet:
         self.progress = await self.worker.submit(
             KeyStore.commit_batches, batches, position, position == checkpoint_position
         )
+        self._unsaved_key_count += key_count
         self._evict_batches(previous_position)
         self._progress_event.set()
         return position < last_position
@@ -278,7 +285,7 @@ class KeySet:
     async def _save_store(self) -> None:
         await self._sync_ledger()  # A store that is ahead of the ledger would be discarded.
         positions = self._ledger.checkpoints.list_positions()
-        self.saved_position = self.progress.position
+        self.saved_position, self._unsaved_key_count = self.progress.position, 0
         self.progress = await self.worker.submit(KeyStore.save_state, positions)
 
     async def _scrub_store(self) -> None:

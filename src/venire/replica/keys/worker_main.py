@@ -36,6 +36,7 @@ def serve_calls(directory: Path, network_id: bytes) -> None:
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    Path("/proc/self/comm").write_text("key-set")
+    with suppress(OSError):  # Only Linux has this file.
+        Path("/proc/self/comm").write_text("key-set")
     tune_garbage_collector()
     serve_calls(Path(sys.argv[1]), bytes.fromhex(sys.argv[2]))
