@@ -181,6 +181,8 @@ async def test_scan_reads_no_index_of_a_deleted_range(tmp_path):
         store.write(build_rows(range(40)))
         await move_all_payloads(store)
         store.delete_range(encode_key(0), encode_key(36))
-        with patch.object(store._payloads, "_get_row", wraps=store._get_row) as get_row:
+        with patch.object(
+            table := store._payloads, "_get_index", wraps=table._get_index
+        ) as get_index:
             assert read_rows(store) == build_rows(range(36, 40))
-        assert get_row.call_count == 2  # The first and the last of five.
+        assert get_index.call_count == 2  # The first and the last of five.

@@ -68,17 +68,19 @@ def _compute_checksum(key: bytes, payload: bytes) -> int:
 def read_payloads(
     directory: Path, number: int, locations: Iterable[tuple[bytes, Location]]
 ) -> Iterator[tuple[bytes, bytes]]:
-    path = directory / format_file_name(number)
+    path = f"{directory}/{format_file_name(number)}"  # A `Path` would double the cost of a lookup.
     try:
-        file = path.open("rb", buffering=0)
+        descriptor = os.open(path, os.O_RDONLY)
     except FileNotFoundError:
         raise DamagedPayloadFileError(f"{path} is missing") from None
-    with file:
+    try:
         for key, (offset, size_bytes, checksum) in locations:
-            payload = os.pread(file.fileno(), size_bytes, offset)
+            payload = os.pread(descriptor, size_bytes, offset)
             if len(payload) != size_bytes or _compute_checksum(key, payload) != checksum:
                 raise DamagedPayloadFileError(f"checksum mismatch in {path} at {offset=}")
             yield key, payload
+    finally:
+        os.close(descriptor)
 
 
 def update_file(

@@ -11,6 +11,7 @@ import heapq
 import os
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Mapping
+from functools import lru_cache
 from itertools import groupby, islice, takewhile
 from operator import itemgetter
 from pathlib import Path
@@ -49,6 +50,8 @@ _FULL_PAYLOAD_COUNT: Final = 4096
 _MAX_SIZE_RATIO: Final = 1.5
 # They share one sync of the WAL and one write, which takes about 0.1 ms per index.
 _FILES_PER_MOVE: Final = 32
+# An index has about 100 kB.
+_CACHED_INDEX_COUNT: Final = 32
 
 _INDEX_DECODER: Final = msgspec.msgpack.Decoder(FileIndex)
 _FILE_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, int])
@@ -105,6 +108,7 @@ class PayloadTable:
     ) -> None:
         self._directory = store_directory / DIRECTORY_NAME
         self._get_row, self._scan_rows = get_row, scan_rows
+        self._get_index = lru_cache(_CACHED_INDEX_COUNT)(self._load_index)
         data = get_row(_RANGES_KEY)
         self.deleted_ranges = msgspec.msgpack.decode(data, type=list[KeyRange]) if data else []
         files = self._list_files()
@@ -183,10 +187,13 @@ class PayloadTable:
         """Begin with the file that covers `start`."""
         while (bound_index := bisect_left(self._bounds, start)) < len(self._bounds):
             bound = self._bounds[bound_index]
-            if (data := self._get_row(_INDEX_PREFIX + bound)) is None:
-                raise DamagedPayloadFileError(f"the index of the file with {bound=} is missing")
-            yield bound, _INDEX_DECODER.decode(data)
+            yield bound, self._get_index(bound)
             start = bound + b"\x00"
+
+    def _load_index(self, bound: bytes) -> FileIndex:
+        if (data := self._get_row(_INDEX_PREFIX + bound)) is None:
+            raise DamagedPayloadFileError(f"the index of the file with {bound=} is missing")
+        return _INDEX_DECODER.decode(data)
 
     def verify_file(self, name: str) -> None:
         bound, _ = _FILE_DECODER.decode(self._get_row(_FILE_PREFIX + name.encode()) or b"")
@@ -279,6 +286,7 @@ class PayloadTable:
 
     def finish_move(self, move: Move) -> None:
         """Call this once `move.index_changes` are written."""
+        self._get_index.cache_clear()
         for key, row in move.index_changes.items():
             if key.startswith(_FILE_PREFIX):
                 self.unused_names.discard(key.removeprefix(_FILE_PREFIX).decode())
