@@ -85,13 +85,34 @@ register tile, as the median over 24 or 39 clauses that alternate between the va
 
 With the new tile, the engine is 1.30 to 1.61 times as fast as OpenVINO for one text at a time. In batches it
 misses the target of 1.3 for the three base-sized models, at 1.13 to 1.25: OpenVINO gains from a batch, and
-our kernel, which runs one text at a time, does not. Stacking a batch's tokens for the weight matrices
-would read each panel once per batch. That is not built.
+our kernel, which ran one text at a time, did not. The next section fixes that.
 
 Texts of 50 bytes gain 9%. The tile was not timed on Zen 5. For MiniLM with windows, a third of the time is
 outside the kernel: the interpreter runs with cold caches after each of the six calls. Skipping the last
 segment's tokenization and caching the scratch layout took the total from 1.62 to 1.55 times the kernel's,
 in single runs. One kernel call per span, and a compiled tokenizer, are the next steps.
+
+## Stacks and unrolling
+
+The guess was that batches lost by reading the weights once per text. So the kernel now takes a *stack*: several sequences
+as the rows of one product, with attention per sequence. For RoBERTa-base and clauses of 72 tokens that alone gained nothing
+measurable, in four alternating passes: 30 to 43 ms for stacks of one text and of 192, 320 or 512 tokens alike. The prefetch already
+hid the weights. A benchmark of only the product showed the two real limits, in GMAC/s with weights from memory (medians of 15 alternating runs):
+
+| Rows, for 768 by 3,072 | Loop of one group | Unrolled twice | Four times, with 1 prefetch | With 2 | With 4, which spills registers |
+| --- | --- | --- | --- | --- | --- |
+| 18 | 144 | 148 | 124 | 138 | 134 |
+| 48 | 200 | 213 | 207 | 208 | 158 |
+| 96 | 196 | 212 | 225 | 213 | 152 |
+| 240 | 202 | 214 | 217 | 209 | 155 |
+
+- Below about 50 rows the memory is the limit, so stacks gain up to 1.6 times for short texts, such as [redaction's](rooms.md#faster-redaction).
+- In the best runs every variant but the last reached 340 of the peak of 351. The usual figure is far lower, presumably because the core's other
+  thread takes half of the issue slots. Fewer scalar instructions then help. Two adjacent prefetches from one cursor were best in a second run: 6 to 13% from 48 rows on.
+
+A matrix whose panel fits the L1 cache ran no faster (206 against 210), so blocking the inputs was not built. Running GELU and the normalization
+four rows at a time took GELU's share of the samples from 4.2 to 3.5%. A cache of words took BPE from 1.17 to 0.43 ms a clause.
+The products are now 75 to 80% of the time, so twice OpenVINO's speed is out of reach with these instructions.
 
 ## DeBERTa
 

@@ -49,6 +49,28 @@ activation, so it would have run 2 tokens and counted 60. The flag is now invert
 | Answer | The largest sum of a start logit and an end logit. No answer if the start token's sum is larger in every window. There is no limit on the length, because CUAD's answers are whole clauses |
 | Entities | Each token is labelled by the window in which it is most central, and each word by its first token |
 
+## The cost of an input
+
+Gateways and nodes counted a token per 5 bytes. So 64 KiB of punctuation took five times its estimate, and honest nodes looked slow. A truncated text took
+2% of it, which made a node believe in a speed that it then promised. And every request had 10 s, although 64 KiB of prose take RoBERTa-base 12 s, twice in a row.
+
+Exact counts would put a tokenizer in each gateway's loop, at up to 1.2 s per text. Instead `estimate_token_count` counts ten patterns of byte classes, in 4 µs for a short clause.
+The gateway sends its estimate with the task, because the node's copy of the texts is still compressed when it makes its promise. The default deadline follows the same estimate.
+
+| Tokens over the estimate, for 8,000 bytes and four tokenizers | By size | By patterns |
+| --- | --- | --- |
+| Contracts | 1.0 to 1.2 | 1.0 to 1.1 |
+| The same in capitals | 1.0 to 2.5 | The same |
+| Random punctuation | 4.1 to 5.0 | 0.8 to 1.0 |
+| Tables of amounts; random digits | 2.0 to 3.1 | 0.7 to 1.1 |
+| Random letters; Base64 | 2.8 to 4.3 | 1.3 to 1.7 |
+| Chinese, Korean, Russian | 0.6 to 4.3 | 0.2 to 1.7 |
+| One repeated full stop | 0.1 to 5.0 | 0.02 to 1.0 |
+| Only line feeds | 0 to 5.0 | The same |
+
+The manifest does not say which tokenizer a model has, so runs that only BPE joins or only WordPiece drops stay wrong. No estimate helps where a committee
+needs more than the 30 s for settling, as a base-sized model does for 64 KiB of punctuation. That needs windows spread over committees.
+
 ## Outputs
 
 Returning every token's logits would let a verifier repeat the selection, but it would need the
@@ -81,4 +103,4 @@ become the default together with version 4.
 ## The default span
 
 An imported model now gets span 6. The printed cost is 34 nodes times the text and the activations at
-the boundaries. For MiniLM at span 1 it is 4.8 MB, against 5.3 MB [measured](../docs/model-import.md#on-a-network).
+the boundaries. For MiniLM at span 1 it is 4.8 MB, against 5.3 MB measured.

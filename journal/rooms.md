@@ -39,25 +39,43 @@ All 510 contracts took 253 s with the pipeline alone, in 272 MB against 203 MB f
 With redaction, the first checkpoint came after 3.5 s. After SIGKILL, the workers ended within 15 s. A directory that 718f967 had
 reviewed got its table and manifest with every bundle unchanged. Erasure ran at 343 requests a second, one call each.
 
-## Faster redaction: measured, not adopted
+## 500 and 5,000 contracts
 
-`experiments/redaction_engine.py` imports the recognizer into the integer engine. At 8886778b, on the 75 evaluation contracts
-(18,460 clauses), one run each:
+`benchmarks/room.py` at 073572b0, on 32 cores of an EPYC that also ran the network of 10 nodes, without redaction, one run each.
+The contracts are random parts of three of CUAD's.
 
-| Recognizer | CPU ms per clause | Party names removed, of 12,311 | Contracts with none left |
-| --- | --- | --- | --- |
-| Float, NumPy (shipped) | 38.5 | 12,224 | 57 |
-| Integer | 14.7 | 12,225 | 58 |
-| Integer, excerpts joined up to 250 characters | 9.5 | 12,227 | 59 |
+| Contracts; clauses | Review | Its CPU time | Its memory | Repetition | Verification |
+| --- | --- | --- | --- | --- | --- |
+| 500; 100,030 | 25 s | 228 s | 1.8 GB | 2.2 s, 59 MB | 3.4 s, 1.7 GB |
+| 5,000; 1,040,285 | 223 s | 1,958 s | 2.7 GB | 12.8 s, 84 MB | 17 s, 2.3 GB |
 
-An excerpt has about 14 tokens, and the engine reads all weights for each input, so joining excerpts gains 1.5 times by itself. Together
-that is 4.1 times at no lower recall of party names, short of the aim of 5. Other names and the classifier's accuracy were not evaluated.
+The client used 9 cores, so the small network was the limit. With redaction, the 500 took about 170 s and 4,900 CPU s of the whole machine,
+or 43 ms more per clause. That matches the AVX2 figure below, but the CPU's features were not recorded. The 5,000 were not run with redaction.
 
-These costs kept it out:
+## Faster redaction
 
-- Each process compiles the kernel and packs the weights for 2.5 s, nearly doubling a small contract's review, and holds its own copy of them.
-- The engine runs one input at a time, where the float model gives a large contract 8 cores.
-- The first use imports the model for 14 s, and the `review` extra would need Numba.
-- Replacements differ slightly, so finished reviews would be submitted and billed again, unless a bundle's own redaction is kept.
+The recognizer ran in floating point, in NumPy. A first experiment at 8886778b called the node's engine instead. It gave 14.7 ms a clause against 38.5,
+and 9.5 with excerpts joined, because an excerpt has only 14 to 18 tokens and each read all weights. It was not adopted: every process compiled the kernel and packed
+its own copy of the weights for 2.5 s, and used one core.
 
-A kernel that is cached on disk, one shared file of packed weights, and several sequences per call would remove the first two.
+Now the excerpts are [stacked](model-families.md#stacks-and-unrolling) instead of joined, so that each result stays independent of the others, and the stacks run on threads.
+The weights and the kernel's machine code are one NumPy record in the user's cache, which every process maps: it starts in 0.4 to 0.5 s, as with the float model.
+Numba's own cache cannot hold the kernel, because a closure over intrinsics has another key in each process.
+
+One run each on the 75 evaluation contracts (18,460 clauses), on a busy Ice Lake:
+
+| Recognizer | CPU ms per clause | Party names removed, of 12,311 | Contracts with none left | Of the float model's 32,734 replaced words: kept in the text; others replaced |
+| --- | --- | --- | --- | --- |
+| Float | 40.3 | 12,224 | 57 | |
+| **Integer** | 9.0 | 12,224 | 57 | 33; 101 |
+| Integer, with 3 words of context instead of 6 | 7.1 | 12,224 | 58 | 600; 493 |
+
+Only the last row reaches the aim of five times. We rejected it: it replaces "SGD" and "Ask" in two regression tests, and trades some product
+names for others, which the count of party names cannot show. On the tuning contracts, 3, 4 and 6 words removed 12,301, 12,298 and 12,301 of 12,447.
+
+What remains is 14.6 tokens a clause at about half of the dot product rate, and 1.5 ms of patterns. Huge pages, and stacks of 110 to 400 tokens, changed under 1%.
+Caching the classes of words saved 0.4 ms, and a transposed classifier matrix 2%. Only 1% of the tokens are in excerpts that repeat between contracts.
+With the kernel limited to AVX2, five contracts took 39 ms a clause against 54 for the float model, and 9 with VNNI.
+
+The replacements differ from the float model's in 27 of the 75 contracts. A finished review of such a file is submitted again if the command is repeated. Keeping
+a bundle's own redaction would avoid that, but a bundle does not say whether a name was recognized or given, so dropping a `--redact-name` would have no effect.

@@ -234,6 +234,9 @@ def encode_embedding(values: Tensor) -> bytes:
 def _apply_dense(weights: EncoderWeights, name: str, values: Tensor) -> Tensor:
     """Apply an int16 matrix to int32 `values`. A dot product is at most 2**56 in magnitude."""
     matrix, multipliers, bias = weights.get_linear(name)
+    if values.ndim > 1:
+        # With many rows and few outputs, NumPy is several times faster along contiguous inputs.
+        matrix = matrix.astype(np.int64, order="F")
     products = np.einsum("...i,io->...o", values, matrix) >> GAIN_BITS
     outputs = products * multipliers >> constants.DENSE_SHIFT - GAIN_BITS
     return saturate_values(outputs + bias, 2**31 - 1)
