@@ -3,13 +3,14 @@
 import asyncio
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable, Sized
+from collections.abc import Callable
 from typing import TypeAlias
 
 from venire.cpu_budget import CpuBudget
 from venire.feed.calls import Caller, Cancel, Read
 from venire.feed.interface import CallKey
 from venire.gateway.admission.groups import Group
+from venire.gateway.executor.scheduler import Scheduler
 
 _ReadQueue: TypeAlias = OrderedDict[CallKey, Read]
 
@@ -19,12 +20,12 @@ class CallQueues:
         self,
         serve_read: Callable[[Caller, Read], None],
         serve_group: Callable[[Group], None],
-        running_requests: Sized,
+        scheduler: Scheduler,
     ) -> None:
         """`serve_group` gives a group one turn, which takes some of its `next_call_ids`."""
         self._serve_read = serve_read
         self._serve_group = serve_group
-        self._running_requests = running_requests
+        self._scheduler = scheduler
         # By tenant ID, in the order of their next turns.
         self._reads: OrderedDict[bytes, _ReadQueue] = OrderedDict()
         self._groups: OrderedDict[bytes, deque[Group]] = OrderedDict()
@@ -46,15 +47,19 @@ class CallQueues:
         self._event.set()
 
     async def run(self) -> None:
-        budget = CpuBudget()
+        budget, requests, has_admitted = CpuBudget(), self._scheduler.requests, False
         while True:
             await self._event.wait()
-            # Faster admission would only lengthen the executor's queue, or reject a flood sooner.
-            is_busy, is_elastic = bool(self._running_requests), not self._groups
+            # Admission is a third of a bulk item's cost, so a small share would starve an executor
+            # that keeps up. More speed would otherwise lengthen its queue, or only reject sooner.
+            is_starved = has_admitted and bool(self._groups) and not self._scheduler.is_congested()
+            is_busy, is_elastic = bool(requests) and not is_starved, not self._groups
             async with budget.acquire_slice(is_busy=is_busy, is_elastic=is_elastic) as end_time_s:
+                request_count = len(requests)
                 while (self._reads or self._groups) and time.monotonic() < end_time_s:
                     self._serve_next_read()
                     self._serve_next_group()
+                has_admitted = len(requests) > request_count
             if not (self._reads or self._groups):
                 self._event.clear()
 

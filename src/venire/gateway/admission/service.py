@@ -60,7 +60,7 @@ class RequestService:
         # The group of each submission that waits for its lookup, its turn or its tokens.
         self._groups: dict[CallKey, Group] = {}
         self._detached_calls = DetachedCalls()
-        self._queues = CallQueues(self._serve_read, self._serve_group, scheduler.requests)
+        self._queues = CallQueues(self._serve_read, self._serve_group, scheduler)
         self._tasks = BackgroundTasks()
 
     def handle_call(self, caller: Caller, call: Submit | Read | Cancel) -> None:
