@@ -6,9 +6,10 @@ from msgspec.structs import replace
 
 from tests.gateway.test_tenant_directory import FIRST, list_accepted_keys, store_tenant
 from tests.keys.networks import start_network
-from tests.keys.test_binding import repeat_bindings
+from tests.keys.test_binding import get_follower, repeat_bindings
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import DiskStore
+from venire.archive.feed_connection import FeedConnection
 from venire.feed.errors import ConflictError, PrunedError, UnavailableError, UnknownRequestError
 from venire.ledger.checkpoints import list_signed_rounds
 from venire.ledger.key_shards import RECORD_SIZE_BYTES
@@ -18,6 +19,7 @@ from venire.protocol import bls
 from venire.protocol.entries import Erase, ErasureTarget, encode_record
 from venire.replica.checkpoints import download, serving
 from venire.replica.messages import FetchRounds, Response
+from venire.replica.replica import Replica
 from venire.transport.messaging import encode_message
 
 pytestmark = pytest.mark.usefixtures("short_intervals")
@@ -83,6 +85,29 @@ def block_backfill(network, name):
     return lambda: network.loop.frame_filters.remove(filter_frame)
 
 
+def block_fallback(network, name):
+    """The gateway then has no other source than its own archive."""
+
+    def filter_frame(source, destination, frame):
+        is_blocked = source.name == name and read_message_type(frame) == "OpenFeed"
+        return [] if is_blocked else [(frame, 0.0)]
+
+    network.loop.frame_filters.append(filter_frame)
+
+
+def test_gateway_reads_old_ids_from_another_archive_while_its_own_backfills(history):
+    block_backfill(history, "gateway-0")
+    history.replace_disk("gateway-0")
+    history.loop.run_for(3)
+    assert get_follower(history).is_backfilling()
+    context = history.machines["gateway-0"].process.context
+    assert context.run(get_follower(history).is_current)
+    assert history.call_gateway("gateway-0", "old-0").get_status() == "certified"
+    assert history.call_gateway("gateway-0", "old-0", "other").error is ConflictError
+    assert history.call_gateway("gateway-0", "never").error is UnknownRequestError
+    history.certify_requests(["new"], "gateway-0")
+
+
 def test_empty_signer_signs_from_a_checkpoint(history):
     history.replace_disk("signer-0")
     history.wait_until(lambda: history.read_history_start("signer-0").round > 0)
@@ -99,6 +124,7 @@ def test_empty_signer_signs_from_a_checkpoint(history):
 
 
 def test_empty_archive_serves_new_ids_and_defers_old_ones_until_its_backfill_ends(history):
+    block_fallback(history, "gateway-0")
     unblock_backfill = block_backfill(history, "gateway-0")
     history.replace_disk("gateway-0")
     assert history.clients.wait_for_service(timeout_s=10)
@@ -252,6 +278,7 @@ def test_archive_that_starts_from_a_checkpoint_proves_the_tenants(round_count):
         store_tenant(cluster, keys=[FIRST])
         network.append_rounds(225 + round_count - cluster.read_signed_round("gateway-1"))
         block_backfill(network, "gateway-0")
+        block_fallback(network, "gateway-0")
         network.replace_disk("gateway-0")
         assert network.clients.wait_for_service(timeout_s=10)
         tables, start = cluster.read_tables("gateway-0"), network.read_history_start("gateway-0")
@@ -295,3 +322,22 @@ def test_erasure_and_pruning_of_omitted_rounds_reach_every_replica(history):
     assert history.loop.errors == []
     for machine in cluster.list_machines("gateway", "signer"):
         assert cluster.read_tables(machine.name).payloads.get(last) is None
+
+
+def test_archive_restarts_at_the_round_of_its_checkpoint(history, monkeypatch):
+    def install_and_crash(replica, *arguments):
+        install_checkpoint(replica, *arguments)
+        connection = history.cluster.archives[history.machines["gateway-0"].process]._local
+        assert FeedConnection._read_effects(connection, replica.signed_header) == (b"", b"")
+        history.machines["gateway-0"].process.crash()
+
+    install_checkpoint = Replica.install_checkpoint
+    monkeypatch.setattr(Replica, "install_checkpoint", install_and_crash)
+    history.replace_disk("gateway-0")
+    history.wait_until(lambda: not history.machines["gateway-0"].process.is_alive)
+    assert (
+        history.cluster.read_signed_round("gateway-0")
+        == history.read_history_start("gateway-0").round
+    )
+    history.restart_machine("gateway-0")
+    history.assert_guarantees()

@@ -280,11 +280,10 @@ class PeerFeedConnection(FeedConnection):
 
     def _read_effects(self, header: Header) -> tuple[bytes, bytes]:
         tables = self._follower.ledger.tables
-        if header.rules_version < 4:
+        # A checkpoint has neither of its own round, and its archive is not current yet.
+        if header.rules_version < 4 or header.round < self._follower.ledger.get_first_round():
             return b"", b""
-        return tables.state_changes.get(header.round) or b"", read_lagged_signature(
-            tables, header.round
-        )
+        return tables.state_changes[header.round], read_lagged_signature(tables, header.round)
 
     def _send_tenants_proof(self) -> None:
         """It needs no subscription, and precedes the `FeedRound` that has the same change."""

@@ -62,6 +62,7 @@ class FeedServer:
                 disk_forecasts_s=follower.get_disk_forecasts(),
                 has_hung_child=not (pools.beacon.is_responsive() and pools.general.is_responsive()),
                 proposed_rules_version=follower.proposed_rules_version,
+                is_backfilling=follower.is_backfilling(),
             )
             for connection in self.connections.values():
                 connection.send_heartbeat(heartbeat)

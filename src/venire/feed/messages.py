@@ -92,6 +92,7 @@ class LedgerHeartbeat(Message, frozen=True):
     disk_forecasts_s: dict[str, Uint] = field(default_factory=dict)  # As in `Status`, by name.
     # That of the signers' latest proposal. It is known before a catch-up ends, but not verified.
     proposed_rules_version: Uint = 0
+    is_backfilling: bool = False  # It answers 503 for the IDs before its checkpoint.
 
 
 class FeedRound(Message, frozen=True, kw_only=True):

@@ -83,6 +83,9 @@ class SourceConnection(MessageConnection[Any]):
     def is_usable(self) -> bool:
         return self.is_live() and self.heartbeat.is_current
 
+    def is_complete(self) -> bool:
+        return self.is_usable() and not self.heartbeat.is_backfilling
+
     def add_records(self, message: feed.FeedRound) -> None:
         """The first round of a subscription has all records, in versions that may be ahead."""
         for key, row in message.records.items():

@@ -1,6 +1,6 @@
 """A gateway's connections to archives, one of which is its source at a time.
 
-A gateway with its own archive dials the others only while that is silent or behind.
+A gateway with an archive dials the others only while that is silent, behind or backfilling.
 """
 
 import asyncio
@@ -77,7 +77,9 @@ class Sources(Inbox):
         selected, call_target = (
             self._choose_peers(epoch) if self._needs_peers(epoch) else (None, None)
         )
-        if (archive := self.archive) and (archive.is_usable() or selected is None):
+        if (archive := self.archive) and (
+            selected is None or (archive.is_usable() and not selected.is_complete())
+        ):
             is_stalled = archive.silent_interval_count > _MAX_ARCHIVE_SILENT_INTERVAL_COUNT
             selected = call_target = None if is_stalled else archive
         if selected is not self.selected:
@@ -94,7 +96,7 @@ class Sources(Inbox):
         if (archive := self.archive) is None:
             return True
         rules_version = max(epoch.policy.rules_version, archive.heartbeat.proposed_rules_version)
-        if rules_version >= 4 and not archive.is_usable():
+        if rules_version >= 4 and not archive.is_complete():
             return True
         self._dialers.set_targets(())
         return False
@@ -115,6 +117,7 @@ class Sources(Inbox):
         names, now_s = [*addresses][offset:] + [*addresses][:offset], self._loop.time()
         names.sort(key=lambda name: max(self._penalty_ends_s.get(name, 0), now_s))
         connections = list(filter(None, map(self._connections.get, names)))
+        connections.sort(key=lambda connection: connection.heartbeat.is_backfilling)
         selected = next(filter(SourceConnection.is_usable, connections), None)
         call_target = selected or next(filter(SourceConnection.is_live, connections), None)
         return selected, call_target
