@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 
@@ -41,6 +42,20 @@ def write_random_shards(directory, key_count, max_position, file_index):
     return write_table_file(directory, keys, values), chains
 
 
+def import_random_keys(store, directory, pool, key_count, position):
+    write_file = partial(write_random_shards, directory, key_count, position)
+    paths, chains = zip(*pool.map(write_file, range(256)), strict=True)
+    store.import_shards(paths, [chain for part in chains for chain in part], position)
+
+
+def evict_table_files(directory, stop_event):
+    """Keep the key sets below `directory` out of the page cache."""
+    while not stop_event.wait(0.2):
+        for path in directory.rglob("tables/*.sst"):
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 class KeySetWriter:
     """Takes the place of a replica's key set. The ledger's own requests must all be new."""
 
@@ -52,9 +67,7 @@ class KeySetWriter:
         self._store.open(0)
         if extra_key_count:
             position = ledger.header.log_position
-            write_file = partial(write_random_shards, directory, extra_key_count, position)
-            paths, chains = zip(*pool.map(write_file, range(256)), strict=True)
-            self._store.import_shards(paths, [item for part in chains for item in part], position)
+            import_random_keys(self._store, directory, pool, extra_key_count, position)
         ledger.get_keys_hash = lambda position: self._commit_keys(position).keys_hashes[position]
 
     def finish(self, output_directories):

@@ -3,20 +3,20 @@
 python -m benchmarks.commands.history DIR --rules-version 4 --extra-keys N [--strategy mixed]
 python -m benchmarks.commands.recovery DIR [load] [cold-load] [disk] [signer] [archive] [--rate N]
 
-A rate needs the node processes of `--strategy`. `cold-load` keeps evicting the key sets' files from
-the page cache, which emulates machines with less memory than the set.
+The history must exceed the replicas' `min_skipped_round_count`. A rate needs the node processes of
+`--strategy`. `cold-load` keeps evicting the key sets' files from the page cache, which emulates
+machines with less memory than the set.
 """
 
 import json
 import math
-import os
 import shutil
 import signal
 import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
@@ -28,6 +28,7 @@ import psutil
 
 from benchmarks.commands import timing
 from benchmarks.commands.__main__ import fetch_path, measure_size_bytes, run_cluster
+from benchmarks.commands.bound_keys import evict_table_files
 from venire.cluster.launcher import LocalCluster
 from venire.deploy.services import create_unverified_context, is_process_ready
 from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
@@ -60,19 +61,12 @@ def find_key_worker(cluster, name):
     return next(child for child in children if child.name() == "key-set")
 
 
-def evict_key_files(cluster, stop_event):
-    while not stop_event.wait(0.2):
-        for path in (cluster.directory / "data").glob(f"*/{KEYS_DIRECTORY_NAME}/*/*.sst"):
-            with suppress(FileNotFoundError), path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
 def time_load(cluster, rate, duration_s, *, is_cold=False):
     worker, stop_event = find_key_worker(cluster, "signer-0"), Event()
     start_cpu_s = sum(worker.cpu_times()[:2])
     with ThreadPoolExecutor(1) as executor:
         if is_cold:
-            executor.submit(evict_key_files, cluster, stop_event)
+            executor.submit(evict_table_files, cluster.directory / "data", stop_event)
         try:
             report = json.loads(
                 subprocess.check_output(build_load_command(cluster, rate, duration_s))
@@ -133,16 +127,21 @@ def fetch_status(cluster, path):
 
 
 def time_archive(cluster, rate, duration_s):
-    statuses = Counter()
+    statuses, log_path = Counter(), cluster.layout.get_log_path("gateway-2")
     with run_load(cluster, rate):
+        log_size = len(log_path.read_text())
         start_s = replace_disk(
             cluster, "gateway-2", lambda: fetch_status(cluster, "/readyz") == 200
         )
-        while 200 not in statuses:
-            assert time.monotonic() - start_s < TIMEOUT_S, statuses
-            time.sleep(0.1)
-            statuses[fetch_status(cluster, "/v1/requests/0")] += 1
-    click.echo(f"  it serves an old ID: {time.monotonic() - start_s:.1f} s, {dict(statuses)}")
+        # A gateway serves through another archive until its own has reached each of these.
+        for message in ("caught up", "the backfill is complete", "caught up"):
+            while (offset := log_path.read_text().find(message, log_size)) < 0:
+                assert time.monotonic() - start_s < TIMEOUT_S, statuses
+                time.sleep(0.1)
+                statuses[fetch_status(cluster, "/v1/requests/0")] += 1
+            click.echo(f"  its archive logs {message!r}: {time.monotonic() - start_s:.1f} s")
+            log_size = offset + len(message)
+    click.echo(f"  statuses of an old ID meanwhile: {dict(statuses)}")
     assert statuses.keys() <= {200, 503, "no connection"}
 
 

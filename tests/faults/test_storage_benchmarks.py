@@ -17,6 +17,16 @@ def test_generated_history_is_fetched_and_erased(tmp_path):
     assert "after erasure" in run_benchmark(f"commands history {tmp_path}/cluster catch-up erase")
 
 
+def test_key_set_runs(tmp_path):
+    assert "cold" in run_benchmark(f"key_set {tmp_path} --keys 10000 --inserts 4096")
+
+
+def test_generated_history_of_version_4_is_recovered(tmp_path):
+    options = "--answers 400 --nodes 64 --rules-version 4 --extra-keys 10000"
+    run_benchmark(f"commands.history {tmp_path}/cluster {options}")
+    assert "keys" in run_benchmark(f"commands.recovery {tmp_path}/cluster signer disk")
+
+
 def test_lookups_run(tmp_path):
     run_benchmark(f"commands.history {tmp_path}/cluster --answers 400 --nodes 512")
     assert "warm" in run_benchmark(f"lookups {tmp_path}/cluster --count 100")
