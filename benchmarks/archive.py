@@ -1,4 +1,4 @@
-"""Loads the ledger gateways of a local cluster of real processes.
+"""Loads the archives of a local cluster of real processes.
 
 python -m benchmarks.commands.history DIR --answers 100000 --nodes 512 --strategy withhold
 python -m benchmarks.archive lookups DIR [--rate 1500 --rate 5000]
@@ -16,6 +16,7 @@ from itertools import accumulate, cycle
 from math import inf
 from pathlib import Path
 from random import Random
+from statistics import median
 from tempfile import TemporaryDirectory
 from uuid import uuid4
 
@@ -61,7 +62,7 @@ def create_submission(texts):
 
 
 async def offer_load(config, rate, duration_s, answer_count):
-    """Return each call's latency from its scheduled time. 0 answers means submissions."""
+    """Return the latencies of all calls and of each 429. 0 answers means submissions."""
 
     async def send_call(url, due_s):
         if answer_count:
@@ -75,12 +76,14 @@ async def offer_load(config, rate, duration_s, answer_count):
                 reply = await response.json(content_type=None)
         except (TimeoutError, aiohttp.ClientError):
             return inf
+        if response.status == 429:
+            rejection_times_s.append(time.monotonic() - due_s)
         if reply["status"] != "certified":
             return inf
         assert reply["text"] == text
         return time.monotonic() - due_s
 
-    random, texts, tasks = Random(), generate_texts(), []
+    random, texts, tasks, rejection_times_s = Random(), generate_texts(), [], []
     numbers = Random(0).sample(range(answer_count), answer_count)
     weights = list(accumulate(1 / (rank + 1) for rank in range(answer_count)))
     urls = cycle(f"{url}/v1/requests" for url in config.gateway_urls)
@@ -89,7 +92,7 @@ async def offer_load(config, rate, duration_s, answer_count):
         while (due_s := due_s + random.expovariate(rate)) < start_s + duration_s:
             await asyncio.sleep(due_s - time.monotonic())
             tasks.append(asyncio.create_task(send_call(next(urls), due_s)))
-        return await asyncio.gather(*tasks)
+        return await asyncio.gather(*tasks), rejection_times_s
 
 
 async def send_bulk_calls(config, url, duration_s):
@@ -111,16 +114,22 @@ def run_coroutine(function, *arguments):
 
 
 def describe_latencies(futures):
-    values = sorted(value for future in futures for value in future.result())
+    values = sorted(value for future in futures for value in future.result()[0])
+    rejections = sorted(value for future in futures for value in future.result()[1])
     p50_ms, p99_ms = (1000 * values[int(share * len(values))] for share in (0.5, 0.99))
     share = sum(value < inf for value in values) / len(values)
-    return f"{share:.1%} answered, p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms"
+    text = f"{share:.1%} answered, p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms"
+    if rejections:
+        text += f", {len(rejections) / len(values):.1%} 429 in {1000 * median(rejections):.0f} ms"
+    return text
 
 
 def read_loop_time_s(cluster):
-    """Return the mean CPU time of the ledger gateways' main processes."""
+    """Return the mean CPU time of the archives' processes."""
     statuses = cluster.list_processes("gateway")[:LEDGER_GATEWAY_COUNT]
-    return sum(sum(psutil.Process(item.pid).cpu_times()[:2]) for item in statuses) / len(statuses)
+    children = (child for item in statuses for child in psutil.Process(item.pid).children())
+    archives = (child for child in children if child.name() == "archive")
+    return sum(sum(archive.cpu_times()[:2]) for archive in archives) / len(statuses)
 
 
 @click.group(help=__doc__)
@@ -160,7 +169,7 @@ def measure_lookups(directory, answer_count, rates, submission_rate, duration_s)
 @click.option("--nodes", "node_count", default=12)
 @click.option("--duration", "duration_s", default=15.0)
 def measure_bulk(gateway_count, node_count, duration_s):
-    """Send bulk calls to the light gateways, closed loop, and time the ledger gateways' loops."""
+    """Send bulk calls to the light gateways, closed loop, and time the archives' loops."""
     options = {
         "node_count": node_count,
         "gateway_count": gateway_count,
@@ -181,7 +190,7 @@ def measure_bulk(gateway_count, node_count, duration_s):
             answer_count = sum(future.result() for future in futures)
         cpu_s, elapsed_s = read_loop_time_s(cluster) - start_cpu_s, time.monotonic() - start_s
     click.echo(
-        f"{60 * answer_count / elapsed_s:.0f} answers a minute; a ledger gateway's loop: "
+        f"{60 * answer_count / elapsed_s:.0f} answers a minute; an archive's loop: "
         f"{cpu_s / elapsed_s:.2f} cores, {1e6 * cpu_s / answer_count:.1f} µs per answer"
     )
 

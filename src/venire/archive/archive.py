@@ -52,7 +52,7 @@ class Archive:
         self._tenant_directory.update()
         reader = AnswerReader(follower.ledger, keyring)
         self._reads = LedgerReads(follower, reader, self._tasks)
-        self._read_queue = ReadQueue(follower.ledger, self._reads)
+        self._read_queue = ReadQueue(self._reads)
         self._eraser = Eraser(follower, keyring)
         self._usage = UsageMeter(follower, keyring)
         self._takeover = Takeover(config.name, follower.ledger, reader)

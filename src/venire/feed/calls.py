@@ -43,6 +43,11 @@ class Read(Message, frozen=True):
     is_repeated: bool = False  # A repetition does not count against the tenant's rate limit.
     # Replaces `model_id`: the model's name when the request was bound, or else the result is 404.
     model_name: str | None = None
+    is_forwarded_lookup: bool = False  # Its gateway found `is_new_lookup` true.
+
+    def is_new_lookup(self) -> bool:
+        """Return whether it may get 429 instead of waiting behind a long queue."""
+        return self.is_forwarded_lookup or (self.text is None and not self.is_repeated)
 
 
 class SubmitOptions(Struct, frozen=True, array_like=True, gc=False):

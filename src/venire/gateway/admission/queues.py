@@ -4,15 +4,12 @@ import asyncio
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
-from typing import TypeAlias
 
 from venire.cpu_budget import CpuBudget
 from venire.feed.calls import Caller, Cancel, Read
-from venire.feed.interface import CallKey
+from venire.feed.read_rotation import ReadRotation
 from venire.gateway.admission.groups import Group
 from venire.gateway.executor.scheduler import Scheduler
-
-_ReadQueue: TypeAlias = OrderedDict[CallKey, Read]
 
 
 class CallQueues:
@@ -23,24 +20,19 @@ class CallQueues:
         scheduler: Scheduler,
     ) -> None:
         """`serve_group` gives a group one turn, which takes some of its `next_call_ids`."""
-        self._serve_read = serve_read
+        self._reads = ReadRotation(serve_read)
         self._serve_group = serve_group
         self._scheduler = scheduler
         # By tenant ID, in the order of their next turns.
-        self._reads: OrderedDict[bytes, _ReadQueue] = OrderedDict()
         self._groups: OrderedDict[bytes, deque[Group]] = OrderedDict()
         self._event = asyncio.Event()
 
     def add_read(self, caller: Caller, read: Read) -> None:
-        """It replaces a queued read with the same call ID."""
-        if (queue := self._reads.get(read.tenant_id)) is None:
-            queue = self._reads[read.tenant_id] = OrderedDict()
-            self._event.set()
-        queue[caller, read.call_id] = read
+        self._reads.add_read(caller, read)
+        self._event.set()
 
     def remove_read(self, caller: Caller, cancel: Cancel) -> None:
-        if queue := self._reads.get(cancel.tenant_id):
-            queue.pop((caller, cancel.call_id), None)
+        self._reads.remove_read(caller, cancel)
 
     def add_group(self, group: Group) -> None:
         self._groups.setdefault(group.options.tenant_id, deque()).append(group)
@@ -57,21 +49,11 @@ class CallQueues:
             async with budget.acquire_slice(is_busy=is_busy, is_elastic=is_elastic) as end_time_s:
                 request_count = len(requests)
                 while (self._reads or self._groups) and time.monotonic() < end_time_s:
-                    self._serve_next_read()
+                    self._reads.serve_next_read()
                     self._serve_next_group()
                 has_admitted = len(requests) > request_count
             if not (self._reads or self._groups):
                 self._event.clear()
-
-    def _serve_next_read(self) -> None:
-        if not self._reads:
-            return
-        tenant_id, queue = self._reads.popitem(last=False)
-        if queue:
-            (caller, _), read = queue.popitem(last=False)
-            if queue:
-                self._reads[tenant_id] = queue
-            self._serve_read(caller, read)
 
     def _serve_next_group(self) -> None:
         if not self._groups:

@@ -51,7 +51,12 @@ class RemoteCalls:
     def start_read(self, caller: Caller, read: Read, *, is_appended: bool) -> None:
         self.cancel_read(caller, read)
         # This gateway has applied the tenant's rate limit.
-        call = replace(read, call_id=next(self._call_ids), is_repeated=True)
+        call = replace(
+            read,
+            call_id=next(self._call_ids),
+            is_repeated=True,
+            is_forwarded_lookup=read.is_new_lookup(),
+        )
         self._add_call(_ForwardedCall(caller, read.call_id, call, is_appended))
 
     def cancel_read(self, caller: Caller, call: Cancel | Read) -> None:
