@@ -130,3 +130,15 @@ def test_shared_parts_of_answers_cross_a_connection_once():
     assert list(map(receiver.restore_parts, sent)) == answers
     sender.reset()
     assert sender.omit_parts(answers[0]) == answers[0]
+
+
+def test_bulk_call_has_one_run_of_outcomes_per_batch_and_entry(cluster, clients):
+    cluster.loop.run_for(1)
+    first_round = cluster.read_signed_round("gateway-0")
+    call = start_bulk_call(cluster, [str(index) for index in range(100)], gateway="gateway-0")
+    assert cluster.loop.run_until(call.done, timeout_s=10)
+    outcomes = cluster.archives[cluster.machines["gateway-0"].process].follower.ledger.outcomes
+    numbers = range(first_round, cluster.read_signed_round("gateway-0") + 1)
+    runs = [run for number in numbers for run in outcomes.list_round_runs(number)]
+    assert sum(run.request_count for run in runs) >= 100
+    assert len(runs) == len({(run.accept_position, run.settle_position) for run in runs})

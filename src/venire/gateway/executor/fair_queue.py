@@ -25,15 +25,15 @@ def get_flow_key(request: Request) -> FlowKey:
     return FlowKey(request.tenant_id, request.model_id, request.is_bulk, request.is_demoted)
 
 
-def _get_sort_key(request: Request) -> tuple[int, bool, bytes]:
-    return request.deadline_ms, request.is_behind_backlog, request.key
+def _get_sort_key(request: Request) -> tuple[int, bool, int]:
+    return request.deadline_ms, request.is_behind_backlog, request.sequence_number
 
 
 @dataclass(slots=True)
 class Flow:
     """Requests in order of deadline. Those of one call share a deadline, and so are adjacent."""
 
-    entries: list[tuple[int, bool, bytes, Request]] = field(default_factory=list)
+    entries: list[tuple[int, bool, int, Request]] = field(default_factory=list)
     cost_ms: float = 0.0
     batch_share: float = 0.0
     served_deadline_ms: int = 0

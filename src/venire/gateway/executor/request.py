@@ -1,6 +1,7 @@
 """A request as the executor sees it, and its cost."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import count
 from typing import Final
 
 from venire.protocol.limits import (
@@ -37,6 +38,8 @@ class Request:
     is_bulk: bool = False
     # A bulk item that can be shed. It follows those of its call that are bound on arrival.
     is_behind_backlog: bool = False
+    # Batches keep this order, as `Accept` entries do, so a replica applies whole runs of outcomes.
+    sequence_number: int = field(default_factory=count().__next__)
     # The executor sets these fields.
     arrival_time_ms: float = 0.0
     segment_macs: int = 0
