@@ -9,6 +9,7 @@ from venire.replica.processes import (
     MAX_CHILD_BUFFER_SIZE_BYTES,
     ChildExitedError,
 )
+from venire.runtime import run_until_first, sleep_aligned
 from venire.transport.messaging import Incoming, MessageConnection
 
 
@@ -36,9 +37,8 @@ class ChildConnection(ProcessConnection[Incoming]):
 
     async def run(self, child_socket: socket.socket) -> None:
         await self._loop.create_unix_connection(lambda: self, sock=child_socket)
-        self._send_pings()
         try:
-            await self.wait_closed()
+            await run_until_first(self.wait_closed(), self._send_pings())
         finally:
             self.abort()
         raise ChildExitedError(f"a {self._process_name} process exited")
@@ -50,9 +50,9 @@ class ChildConnection(ProcessConnection[Incoming]):
         self._silent_tick_count = 0
         super().handle_frame(payload)
 
-    def _send_pings(self) -> None:
-        if self.is_open:
+    async def _send_pings(self) -> None:
+        while True:
             if not self._silent_tick_count:
                 self.send_message(Ping())
             self._silent_tick_count += 1
-            self._loop.call_later(CHILD_TICK_INTERVAL_S, self._send_pings)
+            await sleep_aligned(CHILD_TICK_INTERVAL_S)

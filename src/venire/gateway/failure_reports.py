@@ -5,7 +5,6 @@ reports also carry the members' backlogs, and the announcements of batches, for 
 early.
 """
 
-import asyncio
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -26,6 +25,7 @@ from venire.protocol.limits import MAX_CACHE_COUNT, MAX_REFERENCE_SIZE
 from venire.protocol.messages import Message
 from venire.replica.messages import SubscribeFailures
 from venire.replica.peers import RECONNECT_TIMEOUT_S, dial_peer
+from venire.runtime import sleep_aligned
 from venire.transport.dialing import DialerSet
 from venire.transport.messaging import MessageConnection, PeerError, encode_message
 from venire.transport.rates import TokenBucket
@@ -117,7 +117,7 @@ class ReportExchange:
         try:
             while True:
                 self._exchange_reports()
-                await asyncio.sleep(_REPORT_INTERVAL_S)
+                await sleep_aligned(_REPORT_INTERVAL_S)
         finally:
             self._dialers.set_targets(())
 

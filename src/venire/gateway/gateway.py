@@ -330,7 +330,7 @@ class Gateway:
                 self._own_answers.release_reads()
             self._history.check_catch_up()
             self._update_frontends()
-            await asyncio.sleep(_HEALTH_INTERVAL_S)
+            await sleep_aligned(_HEALTH_INTERVAL_S)
 
     def _update_frontends(self) -> None:
         store, lease, directory = self.store, self.store.lease, self.tenant_directory

@@ -30,7 +30,7 @@ from venire.gateway.admission.buckets import (
     list_holds,
 )
 from venire.log.interface import RecordTooLargeError
-from venire.runtime import run_together
+from venire.runtime import run_together, sleep_aligned
 
 # A gateway's default hold, which is also what its crash costs a tenant, and that of all gateways.
 _MAX_DEFAULT_HOLD_US: Final = CAPACITY_US // 10
@@ -151,7 +151,7 @@ class RateLimits:
 
     async def _follow_records(self) -> None:
         while True:
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await sleep_aligned(_POLL_INTERVAL_S)
             if self._claims or self._is_active():
                 self._load_records()
                 self._resolve_claims()
