@@ -148,6 +148,7 @@ class Follower(Replica):
     def read_unerased_outcomes(
         self, update: RoundUpdate, settles: Sequence[LoggedEntry]
     ) -> MerkleTree | None:
+        """Return None unless, under the lease, `settles` certified only unerased requests."""
         if (
             update.is_single_round
             and self.lease.is_valid()

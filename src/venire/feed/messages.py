@@ -111,7 +111,7 @@ class FeedRound(Message, frozen=True, kw_only=True):
     epoch_records: list[EpochRecord]
     invite_keys: dict[bytes, bytes]
     records: dict[bytes, SharedRecord]
-    # All of the round's, if `Store.read_unerased_outcomes` returns them for its `Settle` entries.
+    # All of the round's, if its `Settle` entries in `entries` certified only unerased requests.
     outcome_leaves: Annotated[tuple[Hash, ...], Meta(max_length=MAX_OUTCOME_LEAF_COUNT)] = ()
     follows_gap: bool = False  # Rounds that concern the subscriber may have been omitted.
     # Keys that the subscriber has looked up here, and that another gateway has since bound.

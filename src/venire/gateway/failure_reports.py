@@ -15,11 +15,11 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
-from venire.feed.interface import Store
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
 from venire.gateway.executor.announcements import MAX_PREFIXES_SIZE_BYTES, BatchAnnouncement
 from venire.gateway.executor.loads import MAX_LOAD_REPORT_SIZE_BYTES
+from venire.gateway.source.rounds import RemoteStore
 from venire.gateway.source.selection import Sources
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_REFERENCE_SIZE
 from venire.protocol.messages import Message
@@ -93,7 +93,7 @@ class ReportExchange:
     def __init__(
         self,
         config: GatewayConfig,
-        store: Store,
+        store: RemoteStore,
         driver: Driver,
         sources: Sources,
         publish_report: Callable[[bytes, list[str]], None],

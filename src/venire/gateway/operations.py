@@ -10,11 +10,11 @@ from prometheus_client.registry import Collector
 from venire.cpu_budget import CpuBudget
 from venire.feed import calls as messages
 from venire.feed.errors import UnavailableError
-from venire.feed.interface import Operations
 from venire.feed.tenant_directory import TenantDirectory
 from venire.gateway.monitoring.health import Health
 from venire.gateway.monitoring.metrics import OverviewCollector, StatusCollector
 from venire.gateway.monitoring.status import StatusReporter
+from venire.gateway.source.calls import RemoteCalls
 from venire.protocol.api import GatewayProgress, NetworkStatus
 from venire.runtime import BackgroundTasks
 
@@ -22,7 +22,7 @@ from venire.runtime import BackgroundTasks
 class OperationService:
     def __init__(
         self,
-        store_operations: Operations,
+        store_operations: RemoteCalls,
         *,
         health: Health,
         reporter: StatusReporter,

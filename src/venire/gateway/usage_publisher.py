@@ -8,8 +8,8 @@ import msgspec
 
 from venire.feed.calls import ListUsageWrites
 from venire.feed.errors import RequestError
-from venire.feed.interface import Operations
 from venire.feed.records import SharedRecords, UsageWrite, derive_usage_key
+from venire.gateway.source.calls import RemoteCalls
 from venire.log.interface import RecordTooLargeError
 
 _PUBLISH_INTERVAL_S: Final = 10.0
@@ -18,7 +18,7 @@ _PUBLISH_INTERVAL_S: Final = 10.0
 class UsagePublisher:
     """Keeps no state. Each write is a compare-and-set, so a stale or repeated one has no effect."""
 
-    def __init__(self, gateway_name: str, records: SharedRecords, operations: Operations) -> None:
+    def __init__(self, gateway_name: str, records: SharedRecords, operations: RemoteCalls) -> None:
         self._gateway_name = gateway_name
         self._records = records
         self._operations = operations

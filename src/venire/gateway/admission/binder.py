@@ -8,9 +8,9 @@ from functools import partial
 from typing import Final
 
 from venire.clock import read_boot_time_ms
-from venire.feed.interface import Store
 from venire.feed.lease import LEASE_WAIT_S
 from venire.gateway.executor.request import Request
+from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.entries import Accept, Bind, hash_payload
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
@@ -68,7 +68,7 @@ def build_accept(
 
 
 class RequestBinder:
-    def __init__(self, store: Store, keyring: Keyring, tasks: BackgroundTasks) -> None:
+    def __init__(self, store: RemoteStore, keyring: Keyring, tasks: BackgroundTasks) -> None:
         self._store = store
         self._keyring = keyring
         self._tasks = tasks

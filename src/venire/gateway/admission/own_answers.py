@@ -14,9 +14,11 @@ import msgspec
 from msgspec.structs import asdict
 
 from venire.feed.calls import Answer, Caller, Cancel, CertifiedOutput, OutcomeProof, Read
-from venire.feed.interface import Reads, RoundUpdate, Store
+from venire.feed.interface import RoundUpdate
 from venire.feed.proofs import build_batch_proof
 from venire.gateway.executor.request import Request
+from venire.gateway.source.calls import RemoteCalls
+from venire.gateway.source.rounds import RemoteStore
 from venire.ledger.ledger import SettledLeaf
 from venire.protocol.certificate import Inclusion
 from venire.protocol.entries import Commit, Entry, Evict, EvictProven, Settle
@@ -45,12 +47,12 @@ class _Settlement(NamedTuple):
 
 
 class OwnAnswers:
-    """Implements `Reads` in front of the store's, and `EntryLog` for the driver.
+    """Wraps the reads of `RemoteCalls`, and implements `EntryLog` for the driver.
 
     From version 4, it adds the proof of the settlement to each of the driver's evictions.
     """
 
-    def __init__(self, store: Store, reads: Reads, keyring: Keyring) -> None:
+    def __init__(self, store: RemoteStore, reads: RemoteCalls, keyring: Keyring) -> None:
         self._store = store
         self._reads = reads
         self._keyring = keyring

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from venire.feed.errors import OverloadedError, RequestError, UnavailableError
-from venire.feed.interface import RoundUpdate, Store
+from venire.feed.interface import RoundUpdate
 from venire.feed.read_limits import ReadLimits, build_limit_error
 from venire.feed.records import BucketSnapshot, RateRecord, SharedRecords, TokenHold
 from venire.feed.tenant_directory import TenantDirectory
@@ -29,6 +29,7 @@ from venire.gateway.admission.buckets import (
     StoredRecord,
     list_holds,
 )
+from venire.gateway.source.rounds import RemoteStore
 from venire.log.interface import RecordTooLargeError
 from venire.runtime import run_together, sleep_aligned
 
@@ -72,7 +73,7 @@ def derive_rate_key(records: SharedRecords, gateway: str) -> bytes:
 
 class RateLimits:
     def __init__(
-        self, store: Store, records: SharedRecords, tenant_directory: TenantDirectory
+        self, store: RemoteStore, records: SharedRecords, tenant_directory: TenantDirectory
     ) -> None:
         self._store = store
         self._records = records

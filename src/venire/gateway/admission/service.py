@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from venire.clock import compensate_log_time_lag, read_clock_ms
 from venire.feed import errors
 from venire.feed.calls import Caller, Cancel, Failure, Read, Submit
-from venire.feed.interface import CallKey, Store
+from venire.feed.interface import CallKey
 from venire.gateway.admission.detached_calls import DetachedCalls
 from venire.gateway.admission.groups import Group
 from venire.gateway.admission.inputs import build_request
@@ -28,6 +28,7 @@ from venire.gateway.executor.request import UNBOUND_TIME_SHARE
 from venire.gateway.executor.scheduler import Scheduler
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.monitoring.health import Health
+from venire.gateway.source.rounds import RemoteStore
 from venire.runtime import BackgroundTasks, run_together
 from venire.tenancy.inputs import commit_input
 from venire.tenancy.keyring import Keyring
@@ -42,7 +43,7 @@ class RequestService:
     def __init__(
         self,
         *,
-        store: Store,
+        store: RemoteStore,
         lookups: BindingLookups,
         unappended: UnappendedRequests,
         scheduler: Scheduler,

@@ -15,7 +15,7 @@ from typing import Final
 from venire.clock import read_clock_ms
 from venire.feed import errors
 from venire.feed.calls import Caller, Cancel, Failure, Read
-from venire.feed.interface import CallKey, RoundUpdate, Store
+from venire.feed.interface import CallKey, RoundUpdate
 from venire.gateway.admission.binder import RequestBinder
 from venire.gateway.admission.groups import Group
 from venire.gateway.admission.own_answers import OwnAnswers
@@ -24,6 +24,7 @@ from venire.gateway.executor.fair_queue import get_flow_key
 from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.monitoring.health import Health
+from venire.gateway.source.rounds import RemoteStore
 from venire.tenancy.tenants import Tenant
 
 # Shedding this many requests blocks the loop for about 10 ms.
@@ -43,7 +44,7 @@ class UnappendedRequests:
     def __init__(
         self,
         *,
-        store: Store,
+        store: RemoteStore,
         reads: OwnAnswers,
         binder: RequestBinder,
         driver: Driver,

@@ -8,7 +8,7 @@ from typing import Final
 
 from cryptography import x509
 
-from venire.feed.interface import Store
+from venire.gateway.source.rounds import RemoteStore
 from venire.transport.authority import is_issued_by
 from venire.transport.tls import TlsFiles, get_peer_expiry_time_s
 
@@ -18,7 +18,7 @@ AUTHORITY_NAME: Final = "CA"
 _WARNING_PERIOD_S: Final = 60 * 86_400
 
 
-def collect_expiry_times(store: Store, own_name: str, files: TlsFiles) -> dict[str, int]:
+def collect_expiry_times(store: RemoteStore, own_name: str, files: TlsFiles) -> dict[str, int]:
     """Return Unix times by name, for this gateway, its CA and each process that it has dialed.
 
     A renewal revokes the previous certificate, so no connection keeps presenting that.

@@ -4,11 +4,11 @@ from collections.abc import Collection, Iterable
 from typing import Final, Protocol
 
 from venire.clock import read_clock_ms
-from venire.feed.interface import Store
 from venire.feed.lease import NO_LEASE_DETAIL
 from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.gateway.driver import Driver
 from venire.gateway.monitoring.warm_up import WARM_UP_ERROR, WarmUp
+from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.eligibility import compute_eligible_floor
 
 # Other processes of the child's kind respond, so the gateway may still certify requests.
@@ -26,7 +26,7 @@ class Pool(Child, Protocol):
 class Health:
     """Holds the result of the latest `update`, so that admitting a request costs one lookup."""
 
-    def __init__(self, store: Store, driver: Driver) -> None:
+    def __init__(self, store: RemoteStore, driver: Driver) -> None:
         self._store = store
         self._driver = driver
         self._is_draining = False

@@ -6,7 +6,6 @@ from typing import Final
 
 from msgspec.structs import asdict
 
-from venire.feed.interface import Store
 from venire.feed.messages import NO_RESPONSE
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.registrar import Registrar
@@ -36,6 +35,7 @@ from venire.gateway.monitoring.links import derive_dashboard_urls
 from venire.gateway.monitoring.overview import Overview
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.traffic import MAX_WINDOW_S, TrafficHistory
+from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.api import (
     Diagnosis,
     GatewayStatus,
@@ -59,7 +59,7 @@ class StatusReporter:
         self,
         config: GatewayConfig,
         *,
-        store: Store,
+        store: RemoteStore,
         registrar: Registrar,
         driver: Driver,
         health: Health,

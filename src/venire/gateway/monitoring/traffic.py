@@ -13,7 +13,6 @@ from typing import Final, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from venire.feed.interface import Store
 from venire.gateway.monitoring.batches import BatchStatistics
 from venire.gateway.monitoring.history_file import HistoryFile
 from venire.gateway.monitoring.latency import (
@@ -27,6 +26,7 @@ from venire.gateway.monitoring.overview import (
     Traffic,
 )
 from venire.gateway.monitoring.response_counts import ResponseCounts
+from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.encoding import format_key
 
 MAX_WINDOW_S: Final = 60
@@ -44,7 +44,7 @@ class _Snapshot(NamedTuple):
 class TrafficHistory:
     def __init__(
         self,
-        store: Store,
+        store: RemoteStore,
         statistics: BatchStatistics,
         response_counts: ResponseCounts,
         data_directory: Path,

@@ -45,10 +45,12 @@ class RemoteCalls:
         self._forwarded_ids: dict[CallKey, int] = {}
 
     def is_bound(self, request_key: bytes) -> bool:
+        """False also stands for a binding that no lookup has reported."""
         source = self._sources.selected
         return source is not None and request_key in source.bound_keys
 
     def start_read(self, caller: Caller, read: Read, *, is_appended: bool) -> None:
+        """`is_appended` says that the log holds an `Accept` of the key, which saves a barrier."""
         self.cancel_read(caller, read)
         # This gateway has applied the tenant's rate limit.
         call = replace(
