@@ -1,48 +1,64 @@
-# The archive as its own process: plan
+# The archive as its own process
 
-**State:** prepared, not built. `venire.archive` imports nothing of the gateway, and `archive/archive.py` assembles it. It still runs in the
-main process of `gateway/ledger_gateway.py`.
+## Problem
 
-## Why
+A ledger gateway's loop applied every request of the network, served lookups, and ran its own executor. The first two delayed the third, which is why
+[reads had a small budget](gateway-cpu.md). Two kinds of gateway also meant two implementations of the store, reads, binding lookups and node admission.
 
-A ledger gateway's loop applies every request of the network, serves lookups, and runs its own executor. The first two delay the third, which is why
-[reads have a budget](gateway-cpu.md). Two kinds of gateway also mean two implementations of the store, reads, binding lookups and node admission.
+## Design
 
-## What crosses the boundary today
+Every gateway is what a light one was. With `has_ledger` it forks an archive before anything else, and their socket carries the feed's messages and those of
+`feed/local.py`. The archive keeps the store and the peer port, so no peer sees a difference.
 
-Most of it already has a feed message, because light gateways need it. These do not:
-
-| Use | Today | As a process |
+| Concern | Choice | Rejected |
 | --- | --- | --- |
-| `Host.tenant_directory` | The eraser and the usage report read the gateway's directory. | The archive builds its own from its ledger. Under rules version 2 it needs `tenants_path`. |
-| `Host.take_read_token` | A tombstone takes a read token. | The calling gateway takes it before it forwards the `EraseRequest`, and the archive keeps a bucket per gateway. |
-| `Host.handle_call` | A light gateway's reads wait in the host's queues, for fairness and for the host's unappended requests. | The archive gets its own rotation by tenant, with a fixed share. A `DELETE` of a bulk item reaches its gateway by `FindUnboundKeys`, as for a light one. |
-| `Host.find_unbound_keys` | A direct call. | Deleted: the local gateway is one more subscriber. |
-| `Archive.handle_round` returns conflicts | The driver drops those requests. | Deleted: `FeedRound.unbound_keys`. |
-| `Archive.adopt_requests` | A poll every 50 ms, with the scheduled keys. | New `Adopt(requests)` to the local gateway, in chunks of 1,024. `LightHeartbeat` gains `served_model_ids` and `is_congested`. The gateway skips what it has scheduled. `_origins` moves to the adopter, so that it gets the finished keys. |
-| `LedgerRegistrar` | Reads the membership, and appends joins and leaves. | New `CheckJoin`/`CheckLeave` and `Membership(public_key, update)`, pushed while a link is pending. It is the largest piece, and only a gateway with a local archive admits new nodes, as today. |
-| `Follower.peers` | Also accepts `SubscribeFailures`. | The archive owns the peer port, so it relays the local gateway's reports. That keeps addresses and certificates unchanged. |
-| `Status.is_serving`, `api_port` | Attributes. | From the local gateway's heartbeat. |
-| Ledger metrics, backups | The gateway's registry and control socket. | A `GetLedgerMetrics` operation. The control socket stays with the store. |
+| Node admission | The archive holds the whole state machine, and gets each link's events. | Queries from the gateway: every step reads the membership, so each would have become asynchronous. |
+| Takeover | The gateway's heartbeat starts it, which replaces a poll. An own `Accept` is adopted only if it is abandoned, reloaded or timed out. | Sending every own request for the gateway to skip, which decrypts each bulk item again. |
+| Either process's exit | It ends both. `PR_SET_PDEATHSIG` also ends a paused archive, which would otherwise keep the store's lock. | Restarting the archive alone: a process with an event loop and threads cannot fork. |
+| A corrupt store | The archive asks its gateway to restart both. | Its own `exec`, which would have started a second gateway. |
+| A paused gateway | After 3 s the archive stops sending, and later resumes as for a new subscriber. | Closing the connection, as for a peer. It cannot be dialed again. |
+| A gateway's start | It waits for one round with the stored state. | Starting from genesis: it would read a tenants file that the log has replaced, and know no roster while the beacon is down. |
 
-## Steps
+**I expected about 300 lines to go, and 640 came.** The change removed 1,309 lines of `src` and added 1,953. `gateway/` lost 121, and 47 more went with the protocols that had two implementations. The second paths were
+short, because they were direct calls. Each is now a message with two ends, and a process boundary needs a start, a stop and an error path. What fell is the number of paths to test.
 
-Each can land alone.
+## What the tests found
 
-1. Give the archive its own tenant directory, read queues and read tokens. `Host` is then empty, and goes.
-2. Add the messages for takeover and membership, over an in-process connection pair.
-3. Make `LedgerGateway` a `LightGateway` whose first source is that pair. Delete `LedgerGateway`, `Gateway`'s abstract methods, `RosterRegistrar`, and `Store`, `Reads` and
-   `Operations` as protocols. The simulator's seeds change here, since there are more messages.
-4. Fork the archive with `fork_child` before the event loop starts, with the beacon's verifier pool as its children. The pair becomes a Unix socket. Either process's exit ends both.
-   The simulator's `_fork_child` needs no change, but the crash of one of the two needs a test.
-5. Let a gateway fall back to a remote archive while its own catches up. Until then it only uses its own.
+- **A retry at a second gateway took 3 s instead of under 0.75 s.** A ledger gateway used to see every binding, and dropped its copy of a request that another had bound. A light one never did, which no test
+  covered. Sending every key to every gateway would be work per request of another gateway. The archive instead watches the keys that a subscriber has looked up, and reports those that another binds. Light gateways gain it too.
+- **A light gateway rejected every source, forever.** The stored round at the start of the replay buffer made "from round 0" replay old epochs, where it had meant "the latest".
 
-## What to check
+## Tenants in the header
 
-- **Trust.** Ledger gateways verify every round today. Steps 3 and 4 keep that, since the source is the gateway's own child. Step 5 must wait until a header commits to the latest
-  tenants, or a hostile source could give every gateway earlier API keys.
-- **Names.** A gateway and its archive share one name and certificate. `light_statuses` and `get_gateway_statuses` must not count it twice, and `wait_out_leases` must still end on the archives' confirmations alone.
-- **Latency.** A lone request gains a local hop for its lookup, its draw and its outcome. Skip the lookup while the gateway is idle, since a duplicate then costs nothing that matters.
-- **Verification.** `RemoteStore` checks a header every 0.5 s. For the local archive that pairing is wasted.
-- **Fault tests.** `crashing_gateway.py` patches `Follower.append_entry`, which the gateway will no longer call. It must patch `RemoteStore`, and kill both processes. `list_process_tree` must become recursive.
-- **Rolling upgrade.** The new messages use only the local connection, so no peer sees them.
+A compromised source could hide a revocation from a gateway that reached no other archive. The effects of version 4 now hold the hash of the tenants' record, and a source sends them with each round.
+
+The commitment alone would not have closed it. A gateway checked one header in 0.5 s, but took the lease's position from any, so a source could renew the lease with an unsigned position and an old time.
+Only a checked header now renews it. Checking the header that a renewal waits for keeps that at about two pairings a second, without delaying the lease.
+
+A round number in place of the hash would save 24 bytes per round, but one round can hold two changes, and the proof needs a round that an archive started from a checkpoint lacks.
+
+A gateway falls back to another archive only under version 4. An empty archive does not know the network's version yet, so the signers' unverified proposals start the dialing, and a signed header decides.
+
+## The archive's loop per answer
+
+`benchmarks.gateway_cpu --calls bulk`: the simulator with RocksDB, batches of 230, one run each on a busy Ice Lake core. The figure includes the archive's idle gateway.
+
+| | Rules version 3 | Version 4 |
+| --- | --- | --- |
+| Before | 72.5 µs | 69.0 |
+| Batches in the order of admission | 37.9 | 40.1 |
+
+The profile showed 7,980 runs of outcomes for 8,000 answers. The requests of a call share a deadline, and the scheduler broke ties by request key, which shuffled each batch against its `Accept`. All the
+work that the ledger does per run was thus done per request, in signers too. The ledger's own benchmark builds its batches in order, and could not show it.
+
+What remains is flat. The largest parts are the RocksDB write with its row per key (14%), the feed (10%) and the lookups of submitted keys (4%); most of the rest is per round.
+At 40 µs one loop of this machine carries 1,500,000 answers a minute with no margin. That is an extrapolation: the ceiling was not measured on separate machines.
+
+## Lookups
+
+Reads now compete only with the rounds, so they get 40 to 90% of the archive's loop instead of 15 to 60% of the gateway's. A new `GET` gets 429 once its tenant has 64 reads queued
+and the first has waited 250 ms. The count keeps a mere stall from rejecting, and the reads of a batch or a submission always wait.
+
+## Idle cost
+
+An idle process pays for its wakeups. Aligning the health check, the failure reports, the rate limits' poll and the pings took three gateways' main processes from 490 to 254 wakeups a second.
