@@ -71,12 +71,16 @@ class Case:
     machine_count: int = 1  # 0 gives each node a machine.
     core_count: int = 31  # Per machine.
     has_shared_operator: bool = True  # Whether the operator's processes use the first machine.
+    gateway_machine_count: int = 0  # With 0, the gateways' processes never wait for a core.
+    stolen_share: float = 0.0  # The mean share of a machine's time that its host takes.
     speed_sigma: float = 0.0  # Of the machines' log-normal speeds.
     slowdown: float = 1.0
     strategy: str = "withhold"  # Of the dishonest fifth, which turns when the timed part starts.
     paused_share: float = 0.05
     is_wide_area: bool = False
+    round_trip_ms: float = 0.05  # Unless `is_wide_area`.
     uplink_mbit_s: float = 1e6
+    log_slowdown: float = 1.0
     log_delay_ms: float = 0.0  # The most that a slow leader adds to an append.
     commit_ms: float = 3.0  # For which a batch occupies the operator's most loaded resource.
     stall_s: float = 0.0  # The log signs nothing for this long, from second 2.
@@ -106,6 +110,22 @@ _MACHINES = Case(
     core_count=8,
     has_shared_operator=False,
     speed_sigma=0.15,
+)
+# The layout of journal/time-table.md on 36 machines. The load starts at its full rate.
+_CLUSTER = Case(
+    (Load("interactive", 620_000, start_s=0),),
+    gateway_count=12,
+    machine_count=22,
+    gateway_machine_count=6,
+    core_count=8,
+    has_shared_operator=False,
+    stolen_share=0.13,
+    speed_sigma=0.1,
+    slowdown=0.7,
+    round_trip_ms=1.0,
+    log_slowdown=3.2,
+    warm_up_s=1,
+    duration_s=15,
 )
 # The pool of the fault scenarios `noisy-tenant` and `light-overload`.
 _TWO_CORES = Case(
@@ -151,6 +171,7 @@ CASES = {
     "step": _offer_rate(_PEAK, 118_000, start_s=0),
     "overload": _offer_rate(_PEAK, 1_200_000, start_s=0),
     "many-machines": replace(_offer_rate(_MACHINES, 450_000, model="shipped"), duration_s=8),
+    "cluster": _CLUSTER,
     "bursts": _set_loads(
         _PEAK, _QUIET, Load("bursts", tenant="quiet", burst_size=2_000, start_s=0)
     ),

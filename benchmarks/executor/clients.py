@@ -69,11 +69,14 @@ class Clients:
         gateways, weights = self._network.gateways, self._tenant_weights[load.label]
         gateway = gateways[0] if load.burst_size else self._random.choice(gateways)
         (rank,) = self._random.choices(range(len(weights)), cum_weights=weights)
+        gateway.receive_call(self._admit_request, gateway, load, start_ms, rank)
+
+    def _admit_request(self, gateway, load, start_ms, rank):
         tenant_id = f"{load.tenant or load.label}-{rank}".encode()
         flow_key = FlowKey(tenant_id, self._model_ids[load.model], load.is_bulk)
         scheduler, now_ms = gateway.executor.scheduler, self._clock.now_ms
         if scheduler.is_queue_full(flow_key, timeout_ms=load.timeout_ms, is_sheddable=True):
-            self._end_attempt(load, start_ms, is_certified=False)
+            self._end_attempt(gateway, load, start_ms, is_certified=False)
             return
         key = next(self._sequence).to_bytes(32)
         request = Request(
@@ -84,13 +87,14 @@ class Clients:
             deadline_ms=round(now_ms + load.timeout_ms),
             **flow_key._asdict(),
         )
-        self._open_requests[key] = load, start_ms
+        self._open_requests[key] = gateway, load, start_ms
         scheduler.add_request(request, now_ms)
         if not load.is_bulk:
             timeout_ms = UNBOUND_TIME_SHARE * load.timeout_ms
             self._clock.call_later(timeout_ms, self._shed_request, scheduler, request)
 
-    def _end_attempt(self, load, start_ms, *, is_certified):
+    def _end_attempt(self, gateway, load, start_ms, *, is_certified):
+        gateway.finish_call()
         now_ms = self._clock.now_ms
         if not is_certified and now_ms - start_ms < load.retry_timeout_ms:
             delay_ms = self._random.uniform(1_000, 1_500)

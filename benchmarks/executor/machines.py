@@ -5,9 +5,14 @@ import math
 from collections import deque
 from dataclasses import dataclass
 from itertools import count
+from random import Random
 
 _SLICE_MS = 3.0
 _PACKET_SIZE_BYTES = 1460
+# The means of the time for which a host takes a core, and of the time between two levels of that.
+_STEAL_PAUSE_MS = 8.0
+_STEAL_PERIOD_MS = 10_000
+_MAX_STOLEN_SHARE = 0.5
 
 
 class Clock:
@@ -29,11 +34,16 @@ class Clock:
 class Machine:
     """Each job joins the shorter of two random run queues, which are served round-robin."""
 
-    def __init__(self, clock, random, core_count, speed):
+    def __init__(self, clock, random, core_count, speed, *, stolen_share=0.0):
+        """`stolen_share` is the mean share of the time that the machine's host takes."""
         self._clock, self._random = clock, random.random
         self._queues = [deque() for _ in range(core_count)]
         self._current_queue = None
+        self._pauses_per_ms = 0.0
         self.speed = speed
+        if stolen_share:
+            # The host's behavior must not depend on the rules that are compared.
+            self._change_steal(Random(random.random()), stolen_share)
 
     def run_job(self, cost_ms, function, *arguments):
         queues, random = self._queues, self._random
@@ -48,7 +58,16 @@ class Machine:
         self._current_queue.appendleft([cost_ms / self.speed, function, arguments])
 
     def _start_slice(self, queue):
-        self._clock.call_later(min(queue[0][0], _SLICE_MS), self._end_slice, queue)
+        duration_ms = min(queue[0][0], _SLICE_MS)
+        if self._pauses_per_ms and self._random() < self._pauses_per_ms * duration_ms:
+            duration_ms -= _STEAL_PAUSE_MS * math.log(1 - self._random())
+        self._clock.call_later(duration_ms, self._end_slice, queue)
+
+    def _change_steal(self, random, mean_share):
+        share = min(random.expovariate(1 / mean_share), _MAX_STOLEN_SHARE)
+        self._pauses_per_ms = share / (1 - share) / _STEAL_PAUSE_MS
+        delay_ms = random.expovariate(1 / _STEAL_PERIOD_MS)
+        self._clock.call_later(delay_ms, self._change_steal, random, mean_share)
 
     def _end_slice(self, queue):
         job = queue.popleft()
@@ -74,6 +93,31 @@ class DedicatedMachine:
         self._clock.call_later(cost_ms / self.speed, function, *arguments)
 
     continue_job = run_job
+
+
+class Process:
+    """An event loop. It takes all waiting jobs at once, and their results show when all end."""
+
+    def __init__(self, machine):
+        self._machine = machine
+        self._jobs = []
+        self._is_running = False
+
+    def run_job(self, cost_ms, function, *arguments):
+        self._jobs.append((cost_ms, function, arguments))
+        if not self._is_running:
+            self._start_iteration()
+
+    def _start_iteration(self):
+        jobs, self._jobs, self._is_running = self._jobs, [], True
+        self._machine.run_job(sum([job[0] for job in jobs]), self._end_iteration, jobs)
+
+    def _end_iteration(self, jobs):
+        for _, function, arguments in jobs:
+            function(*arguments)
+        self._is_running = False
+        if self._jobs:
+            self._start_iteration()
 
 
 class Link:

@@ -1,7 +1,6 @@
 """Production executors on modeled nodes and a modeled log. Nothing is signed or verified."""
 
 from collections import Counter
-from dataclasses import dataclass
 from hashlib import sha256
 from itertools import cycle
 from random import Random
@@ -9,6 +8,7 @@ from types import SimpleNamespace
 
 from benchmarks.executor.cases import MODELS
 from benchmarks.executor.clients import Clients
+from benchmarks.executor.gateways import Gateway, HostedGateway
 from benchmarks.executor.machines import Clock, DedicatedMachine, Link, Machine, Site
 from benchmarks.executor.nodes import SIGNATURE, Node
 from tests.support.fakes import FAKE_MANIFEST
@@ -25,19 +25,11 @@ from venire.protocol.messages import Acknowledgement, Task
 from venire.protocol.policy import ModelSettings
 from venire.tenancy.keyring import Keyring
 
-_NEAR_SITES = [Site(0.05, 0, 0)]
 _WIDE_AREA_SITES = [Site(15, 5, 0), Site(80, 15, 0.002), Site(200, 30, 0.005)]
 _COMPRESSION_RATIO = 0.76
 _FAULT_START_MS = 2_000
 _FLOOD_INTERVAL_MS = 1_000
 _TIMER_INTERVAL_MS = 3
-
-
-@dataclass(eq=False)
-class Gateway:
-    gateway_name: str
-    executor: Executor
-    relay: Link
 
 
 class ModeledNetwork:
@@ -55,10 +47,9 @@ class ModeledNetwork:
         self.models = {model.manifest.compute_model_id(): model for model in models}
         # Steps matter only where a task can overtake another, and they slow the benchmark down.
         self.step_ms = 20.0 if len(self.models) > 1 or case.flood_share else 1e6
-        self.machines = [
-            Machine(self.clock, self.random, case.core_count, self._draw_speed())
-            for _ in range(case.machine_count)
-        ]
+        self.machines = [self._create_machine() for _ in range(case.machine_count)]
+        hosts = [self._create_machine() for _ in range(case.gateway_machine_count)]
+        self._gateway_machines = cycle(hosts or [None])
         nodes = list(map(self._create_node, range(case.node_count)))
         self.nodes = {node.public_key: node for node in nodes}
         keys = NetworkKeys(
@@ -91,19 +82,24 @@ class ModeledNetwork:
         delay_ms += size_bytes / 125 / (50 if self.case.is_wide_area else 3_000)
         is_final = not isinstance(reply, Acknowledgement)
         method = Executor.handle_reply if is_final else Executor.handle_acknowledgement
-        self.clock.call_later(
-            delay_ms, self._call_executor, gateway, method, node.public_key, reply
-        )
+        arguments = (self._call_executor, gateway, method, node.public_key, reply)
+        self.clock.call_later(delay_ms, gateway.handle_event, reply, *arguments)
 
     def _draw_speed(self):
         return self.random.lognormvariate(0, self.case.speed_sigma) / self.case.slowdown
 
+    def _create_machine(self):
+        case, speed = self.case, self._draw_speed()
+        return Machine(
+            self.clock, self.random, case.core_count, speed, stolen_share=case.stolen_share
+        )
+
     def _create_node(self, index):
-        machines = self.machines
+        machines, near_site = self.machines, Site(self.case.round_trip_ms, 0, 0)
         return Node(
             self,
             sha256(index.to_bytes(4)).digest() * 3,
-            self.random.choice(_WIDE_AREA_SITES if self.case.is_wide_area else _NEAR_SITES),
+            self.random.choice(_WIDE_AREA_SITES if self.case.is_wide_area else [near_site]),
             machines[index // 5 % len(machines)]
             if machines
             else DedicatedMachine(self.clock, self._draw_speed()),
@@ -113,7 +109,10 @@ class ModeledNetwork:
     def _create_gateway(self, name):
         identity = GatewayIdentity(name, bytes(32), Keyring(bytes(32), self.random.randbytes))
         executor = Executor(identity, self._epoch, random=self.random, now_ms=0)
-        gateway = Gateway(name, executor, Link(14_000))
+        if machine := next(self._gateway_machines):
+            gateway = HostedGateway(name, executor, self.clock, machine, self.random)
+        else:
+            gateway = Gateway(name, executor, self.clock)
         for node in self.nodes.values():
             self._connect_node(gateway, node)
         self._sign_round(gateway, None)
@@ -186,7 +185,8 @@ class ModeledNetwork:
 
     def _run_timer(self, gateway):
         self._call_executor(gateway, Executor.handle_timer)
-        self.clock.call_later(_TIMER_INTERVAL_MS, self._run_timer, gateway)
+        arguments = (None, self._run_timer, gateway)
+        self.clock.call_later(_TIMER_INTERVAL_MS, gateway.handle_event, *arguments)
 
     def _call_executor(self, gateway, method, *arguments):
         for effect in method(gateway.executor, *arguments, now_ms=self.clock.now_ms) or ():
@@ -202,7 +202,9 @@ class ModeledNetwork:
                 case effects.RunJob():
                     result = SIGNATURE if effect.function is aggregate_votes else []
                     arguments = (gateway, Executor.handle_job_result, effect.job_id, result)
-                    self.clock.call_later(3, self._call_executor, *arguments)
+                    gateway.verify_signatures(
+                        gateway.handle_event, None, self._call_executor, *arguments
+                    )
                 case effects.AppendEntry():
                     self._append_entry(gateway, effect.entry)
                 case effects.BatchReport():
@@ -210,6 +212,7 @@ class ModeledNetwork:
 
     def _append_entry(self, gateway, entry):
         delay_ms = (13 if isinstance(entry, Commit) else 20) * self.random.lognormvariate(0, 0.25)
+        delay_ms *= self.case.log_slowdown
         delay_ms += self.case.log_delay_ms * self.random.random()
         if isinstance(entry, Commit):
             self._commit_time_ms = (
@@ -219,7 +222,8 @@ class ModeledNetwork:
         stalled_ms = self.clock.now_ms - self.start_ms - _FAULT_START_MS
         if 0 <= stalled_ms < 1000 * self.case.stall_s:
             delay_ms += 1000 * self.case.stall_s - stalled_ms
-        self.clock.call_later(delay_ms, self._sign_round, gateway, entry)
+        arguments = (entry, self._sign_round, gateway, entry)
+        self.clock.call_later(delay_ms, gateway.handle_event, *arguments)
 
     def _record_batch(self, report):
         """The operator's work is spread over the next 100 ms."""
@@ -256,12 +260,13 @@ class ModeledNetwork:
                 self.clock.call_later(delay_ms, self._call_executor, *arguments)
 
     def _send_task(self, gateway, task, public_keys):
-        now_ms = self.clock.now_ms
         size_bytes = 200 + _COMPRESSION_RATIO * sum(map(len, task.inputs)) + 64 * len(task.inputs)
         for node in map(self.nodes.get, public_keys):
-            # A relay spends as long on a message as on 20 kB of it.
-            sent_ms = gateway.relay.send_bytes(size_bytes + 20_000, now_ms)
-            sent_ms = max(sent_ms, self.uplink.send_bytes(size_bytes, now_ms))
-            start_ms = sent_ms + node.site.draw_transfer_time_ms(size_bytes, self.random)
-            delay_ms = max(start_ms, node.resume_time_ms) - now_ms
-            self.clock.call_later(delay_ms, node.receive_task, gateway, task, start_ms)
+            gateway.relay_message(size_bytes, self._transfer_task, gateway, node, task, size_bytes)
+
+    def _transfer_task(self, relayed_ms, gateway, node, task, size_bytes):
+        now_ms = self.clock.now_ms
+        sent_ms = max(relayed_ms, self.uplink.send_bytes(size_bytes, now_ms))
+        start_ms = sent_ms + node.site.draw_transfer_time_ms(size_bytes, self.random)
+        delay_ms = max(start_ms, node.resume_time_ms) - now_ms
+        self.clock.call_later(delay_ms, node.receive_task, gateway, task, start_ms)
