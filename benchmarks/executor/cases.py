@@ -163,6 +163,16 @@ CASES = {
     # The spread is fitted to a run on 18 machines whose hosts took much of their time.
     "minilm-turn": replace(_MACHINES, machine_count=18, speed_sigma=0.5),
     "minilm-30000": _offer_rate(_MACHINES, 30_000),
+    # Fitted to a run on 256 cores, in which a segment took 0.9 to 1.7 ms.
+    "minilm-unequal": replace(
+        _offer_rate(_MACHINES, 30_000),
+        gateway_count=3,
+        machine_count=27,
+        slowdown=1.25,
+        speed_sigma=0.2,
+        stolen_share=0.12,
+        warm_up_s=8,
+    ),
     "bert": _offer_rate(_MACHINES, 7_000, model="bert"),
     "peak": _PEAK,
     "peak-10-gateways": replace(_PEAK, gateway_count=10),
@@ -172,6 +182,13 @@ CASES = {
     "overload": _offer_rate(_PEAK, 1_200_000, start_s=0),
     "many-machines": replace(_offer_rate(_MACHINES, 450_000, model="shipped"), duration_s=8),
     "cluster": _CLUSTER,
+    # The nodes' machines are the limit, and their speeds differ by a factor of 2.
+    "cluster-unequal": replace(
+        _offer_rate(_CLUSTER, 500_000, start_s=-math.inf),
+        slowdown=1.15,
+        speed_sigma=0.15,
+        duration_s=25,
+    ),
     "bursts": _set_loads(
         _PEAK, _QUIET, Load("bursts", tenant="quiet", burst_size=2_000, start_s=0)
     ),

@@ -14,6 +14,7 @@ from venire.gateway.executor.announcements import BatchAnnouncement
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import MAINTENANCE_INTERVAL_MS, Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
+from venire.gateway.executor.latency import BUSY_TIMER_INTERVAL_MS
 from venire.gateway.executor.request import Request
 from venire.gateway.monitoring.batches import BatchStatistics
 from venire.protocol import messages
@@ -22,7 +23,6 @@ from venire.protocol.epochs import Epoch
 from venire.replica.processes import ProcessPool
 from venire.runtime import BackgroundTasks, run_together
 
-_BUSY_TIMER_INTERVAL_MS: Final = 3
 _TASK_REPLY_TYPES: Final = (messages.Vote, messages.Claim, messages.Decline)
 
 
@@ -126,7 +126,7 @@ class Driver:
                 )
                 await self._request_event.wait()
                 timer.cancel()
-            await asyncio.sleep(_BUSY_TIMER_INTERVAL_MS / 1000)
+            await asyncio.sleep(BUSY_TIMER_INTERVAL_MS / 1000)
 
     def _start_batches(self) -> None:
         self._is_start_scheduled = False

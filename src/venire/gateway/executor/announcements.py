@@ -33,6 +33,13 @@ class BatchAnnouncement(Message, frozen=True):
     is_settled: bool = False
 
 
+def contains_requests(announcement: BatchAnnouncement, requests: Sequence[Request]) -> bool:
+    for request in requests:
+        if request.input_commitment[:_PREFIX_SIZE_BYTES] not in announcement.prefixes:
+            return False
+    return True
+
+
 class PeerBatches:
     def __init__(self, gateway_name: str) -> None:
         self._name = gateway_name
@@ -77,11 +84,7 @@ class PeerBatches:
         self, requests: Sequence[Request]
     ) -> Iterator[tuple[str, float, BatchAnnouncement]]:
         """Yield the batches that contain all of `requests`. One more request shares the checks."""
-        first_prefix = requests[0].input_commitment[:_PREFIX_SIZE_BYTES]
         for name, announcements in self._announcements.items():
             for time_ms, item in announcements:
-                if first_prefix in item.prefixes and all(
-                    request.input_commitment[:_PREFIX_SIZE_BYTES] in item.prefixes
-                    for request in requests
-                ):
+                if contains_requests(item, requests):
                     yield name, time_ms, item

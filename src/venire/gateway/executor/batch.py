@@ -87,7 +87,7 @@ class Batch:
         self.requests = requests = plan.requests
         self.model_id = requests[0].model_id
         self._progress_time_ms = plan.start_time_ms
-        self._timer_time_ms = self._claim_time_ms = plan.start_time_ms
+        self._timer_time_ms = plan.start_time_ms
         self._identity = identity
         self._task_ids = task_ids
         self._scheduler = scheduler
@@ -228,14 +228,7 @@ class Batch:
                 results += check.cancel_tasks(is_abandoned=is_abandoned)
                 check.expire_members(cutoff_ms=cutoff_ms, now_ms=now_ms)
         if commit and not commit.checks:
-            self._record_running_time("draw", cutoff_ms - commit.commit_time_ms)
             return results
-        if not self.has_committed():
-            start_ms = max(self._claim_time_ms, self._next_commit_time_ms)
-            round_trip_ms = self._scheduler.delays.round_trip_ms
-            self._record_running_time("claim", cutoff_ms - start_ms - round_trip_ms)
-        elif commit and not commit.has_check_sample:
-            self._record_running_time("check", cutoff_ms - commit.draw_time_ms)
         return results + self.advance(epoch, now_ms)
 
     def handle_acknowledgement(
@@ -273,7 +266,6 @@ class Batch:
                 return []
             for service_ms in self._pipeline.service_times_ms[sample_count:]:
                 self._record_time("claim", service_ms)
-                self._claim_time_ms = now_ms
             self._progress_time_ms = now_ms
             return self.advance(epoch, now_ms)
         if (vote := check.handle_reply(node, reply, now_ms)) is None:
@@ -343,7 +335,7 @@ class Batch:
                 task_ms=self.plan.task_ms,
                 reference_ms=self.plan.reference_ms,
                 load_ms=self._load_ms,
-                congestion=min(self._scheduler.delays.get_load(), 1.0),
+                congestion=min(self._scheduler.delays.load, 1.0),
                 overlap_count=self._scheduler.count_overlapping_batches(),
                 detector=self._detector,
             )
@@ -437,9 +429,6 @@ class Batch:
 
     def _record_time(self, stage: Stage, duration_ms: float) -> None:
         self._scheduler.delays.record_stage(self.plan.delays, stage, duration_ms)
-
-    def _record_running_time(self, stage: Stage, duration_ms: float) -> None:
-        self._scheduler.delays.record_running_stage(self.plan.delays, stage, duration_ms)
 
     def _record_check_time(self, commit: _Commit, now_ms: float) -> None:
         """Without every quorum, the time so far is a lower bound."""

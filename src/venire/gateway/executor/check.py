@@ -386,6 +386,10 @@ class Check:
             self._detector.record_late_response()
         self._times.response.add_sample(service_time_ms)
         self._times.finish.add_sample(service_time_ms + finish_ms)
+        # Without a median, the member is among the first quarter.
+        median_ms = self._times.finish.median_ms or 2 * (service_time_ms + finish_ms)
+        ratio = service_time_ms / (median_ms + latency.TIMEOUT_MARGIN_MS)
+        self._detector.loads.record_response(node.public_key, ratio)
 
     def _record_duration(self, node: NodeRecord, duration_ms: float) -> None:
         self._detector.loads.record_duration(

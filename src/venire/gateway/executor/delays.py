@@ -9,12 +9,13 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Final, Literal, TypeAlias
 
-from venire.gateway.executor.latency import MAX_SLOWDOWN
+from venire.gateway.executor.latency import BUSY_TIMER_INTERVAL_MS, MAX_SLOWDOWN
 from venire.gateway.executor.request import FULL_BATCH_COST_MS
 from venire.gateway.executor.window import TARGET_DELAY_MS
 
 Stage: TypeAlias = Literal["claim", "draw", "check", "settle"]
 
+_LOG_STAGES: Final = ("draw", "settle")
 # The task durations that each stage of the pool takes without queueing. A check waits for its
 # slowest member, which a balanced set keeps within twice the median.
 _POOL_TASK_COUNTS: Final = {"claim": 1, "check": 2}
@@ -27,6 +28,11 @@ _TRANSFER_TASK_COUNT: Final = 24
 # Every request waits in the nodes' queues. So beside a flow without a backlog, their delay counts
 # this many times. That of the log does not, since a smaller window hardly relieves a slow log.
 _SHARED_POOL_WEIGHT: Final = 3
+# A batch waits for this many iterations of its gateway's loop. A smaller window would shorten them
+# only by making that loop less efficient, and not at all if its machine is busy with other work.
+_LOOP_ITERATION_COUNT: Final = 12
+# For the queued tasks, and for those iterations. With more, tasks would outlast their time to live.
+_MAX_ALLOWANCE_MS: Final = 2 * TARGET_DELAY_MS
 # An overload of other gateways keeps the window small too, so a base time rises only slowly.
 _BASE_TIME_WEIGHT: Final = 1 / 16
 
@@ -52,7 +58,7 @@ class BaseTimes:
         """Record a sample, and return its queueing delay."""
         base_ms = min(self.get_base_ms(stage, model_id), duration_ms)
         self._times_ms[stage, model_id] = base_ms, duration_ms
-        if stage in ("draw", "settle") and math.isfinite(self.log_round_trip_ms):
+        if stage in _LOG_STAGES and math.isfinite(self.log_round_trip_ms):
             base_ms = max(base_ms, self._estimate_log_base_ms((stage, model_id), duration_ms))
         return max(duration_ms - base_ms, 0.0)
 
@@ -76,8 +82,7 @@ class BaseTimes:
 class BatchDelays:
     model_id: bytes
     task_ms: float
-    finished_ms: dict[Stage, float] = field(default_factory=lambda: defaultdict(float))
-    running: tuple[Stage, float] = ("claim", 0.0)  # That stage's delay so far.
+    delays_ms: dict[Stage, float] = field(default_factory=lambda: defaultdict(float))
 
 
 class Delays:
@@ -85,68 +90,47 @@ class Delays:
 
     def __init__(self) -> None:
         self.base_times = BaseTimes()
-        self.running: list[BatchDelays] = []
         self.round_trip_ms = 0.0  # The pool's.
-        self.is_pool_shared = False
-        self._finished_load = 0.0  # The mean of the latest batches.
+        self.load = 0.0  # The mean of the latest batches.
+        self._loop_lag_ms = 0.0
 
-    def get_load(self) -> float:
-        """A rise shows in the running batches before any of them ends."""
-        return max(self._finished_load, self._compute_load(self.running))
-
-    def is_congested(self) -> bool:
-        """Only finished stages count, since one that never ends shows a failure and not load."""
-        return max(self._finished_load, self._compute_load(self.running, is_final=True)) >= 2
+    def record_timer(self, interval_ms: float) -> None:
+        """`interval_ms` is the time since the previous timer of a gateway that runs batches."""
+        lag_ms = min(interval_ms, TARGET_DELAY_MS) - BUSY_TIMER_INTERVAL_MS
+        self._loop_lag_ms += min(interval_ms / TARGET_DELAY_MS, 1) * (lag_ms - self._loop_lag_ms)
 
     def record_stage(self, batch: BatchDelays, stage: Stage, duration_ms: float) -> None:
-        duration_ms = self._subtract_known_time(batch, stage, duration_ms)
-        delay_ms = self.base_times.measure_delay_ms(stage, batch.model_id, duration_ms)
-        batch.finished_ms[stage] += delay_ms
-        batch.running = stage, 0.0
-
-    def record_running_stage(self, batch: BatchDelays, stage: Stage, duration_ms: float) -> None:
-        duration_ms = self._subtract_known_time(batch, stage, duration_ms)
-        base_ms = self.base_times.get_base_ms(stage, batch.model_id)
-        batch.running = stage, max(duration_ms - base_ms, 0.0)
-
-    def record_batch(self, batch: BatchDelays, *, is_minimal: bool) -> float:
-        """Return the load of a running batch that ends. `is_minimal` describes its window.
-
-        A stall says nothing about the capacity, so one quick batch outweighs it.
-        """
-        load = min(self._compute_load([batch], is_final=True), MAX_SLOWDOWN)
-        # A batch without a check, such as a duplicate, gives only a lower bound.
-        if "check" in batch.finished_ms or load > self._finished_load:
-            self._finished_load = min((self._finished_load + load) / 2, 2 * load)
-        if is_minimal and load > self._get_pool_weight():
-            self.base_times.raise_times()
-        return load
-
-    def _get_pool_weight(self) -> int:
-        return _SHARED_POOL_WEIGHT if self.is_pool_shared else 1
-
-    def _subtract_known_time(self, batch: BatchDelays, stage: Stage, duration_ms: float) -> float:
         """A claim's duration already lacks the round trips to its worker."""
         known_ms = _POOL_TASK_COUNTS.get(stage, 0) * batch.task_ms
-        return max(duration_ms - known_ms - self.round_trip_ms * (stage == "check"), 0.0)
+        duration_ms = max(duration_ms - known_ms - self.round_trip_ms * (stage == "check"), 0.0)
+        delay_ms = self.base_times.measure_delay_ms(stage, batch.model_id, duration_ms)
+        batch.delays_ms[stage] += delay_ms
 
-    def _compute_load(self, batches: list[BatchDelays], *, is_final: bool = False) -> float:
-        """With `is_final`, the running stages do not count."""
-        if not batches:
-            return 0.0
-        task_ms, weight = max([batch.task_ms for batch in self.running]), self._get_pool_weight()
+    def record_batch(
+        self, batch: BatchDelays, *, max_task_ms: float, is_pool_shared: bool, is_minimal: bool
+    ) -> float:
+        """Return the delay of a batch that ends, less its target.
+
+        `max_task_ms` is that of the running batches, and `is_minimal` describes the window.
+        """
+        allowance_ms = min(_QUEUED_TASK_COUNT * max_task_ms, _MAX_ALLOWANCE_MS)
         # An extension takes another round trip, and so does a lost packet.
-        allowance_ms = _QUEUED_TASK_COUNT * task_ms + 2 * self.round_trip_ms
-        total_ms = sum(
-            [
-                delay_ms * (weight if stage in _POOL_TASK_COUNTS else 1)
-                for batch in batches
-                for stage, delay_ms in (
-                    *batch.finished_ms.items(),
-                    *[batch.running] * (not is_final),
-                )
-            ]
-        )
+        allowance_ms += 2 * self.round_trip_ms
+        delay_ms = sum(batch.delays_ms.values()) - allowance_ms
         # The base times are those of small batches, and a large one takes longer to transfer.
-        transfer_ms = _TRANSFER_TASK_COUNT * min(task_ms, FULL_BATCH_COST_MS)
-        return total_ms / len(batches) / (TARGET_DELAY_MS + transfer_ms + weight * allowance_ms)
+        target_ms = TARGET_DELAY_MS + _TRANSFER_TASK_COUNT * min(max_task_ms, FULL_BATCH_COST_MS)
+        load = min(max(delay_ms / target_ms, 0.0), MAX_SLOWDOWN)
+        # A batch without a check, such as a duplicate, gives only a lower bound.
+        if "check" in batch.delays_ms or load > self.load:
+            # A stall says nothing about the capacity, so one quick batch outweighs it.
+            self.load = min((self.load + load) / 2, 2 * load)
+        delay_ms -= min(_LOOP_ITERATION_COUNT * self._loop_lag_ms, _MAX_ALLOWANCE_MS)
+        if is_minimal and delay_ms > target_ms:
+            self.base_times.raise_times()
+        if not is_pool_shared:
+            return delay_ms - target_ms
+        log_delay_ms = sum([batch.delays_ms.get(stage, 0.0) for stage in _LOG_STAGES])
+        shared_excess_ms = (
+            delay_ms - log_delay_ms + (log_delay_ms - target_ms) / _SHARED_POOL_WEIGHT
+        )
+        return max(delay_ms - target_ms, shared_excess_ms)

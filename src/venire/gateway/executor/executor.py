@@ -10,7 +10,12 @@ from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
-from venire.gateway.executor.announcements import MAX_DEFERRAL_MS, BatchAnnouncement, PeerBatches
+from venire.gateway.executor.announcements import (
+    MAX_DEFERRAL_MS,
+    BatchAnnouncement,
+    PeerBatches,
+    contains_requests,
+)
 from venire.gateway.executor.batch import Batch, GatewayIdentity
 from venire.gateway.executor.effects import (
     AnnounceBatch,
@@ -126,7 +131,11 @@ class Executor:
     ) -> list[Effect]:
         """`name` must be that of the authenticated sender."""
         self._peer_batches.add_announcement(name, announcement, now_ms)
-        batches = list(self._announcements)
+        batches = [
+            batch
+            for batch in self._announcements
+            if contains_requests(announcement, batch.requests)
+        ]
         return [effect for batch in batches for effect in self._defer_duplicate(batch, now_ms)]
 
     def handle_cached_delivery(
@@ -175,6 +184,8 @@ class Executor:
         """
         cutoff_ms, self._timer_time_ms = self._timer_time_ms, now_ms
         effects: list[Effect] = []
+        if self.scheduler.plans and self.scheduler.plans[0].start_time_ms <= cutoff_ms:
+            self.scheduler.delays.record_timer(now_ms - cutoff_ms)
         for batch in list(self._timed_batches):
             effects += batch.handle_timer(self._epoch, cutoff_ms=cutoff_ms, now_ms=now_ms)
             if batch.is_closed and not batch.is_awaiting_replies():

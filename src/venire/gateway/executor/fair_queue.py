@@ -59,8 +59,13 @@ class FairQueue:
         """Return 0 unless the flow is overloaded."""
         return self._overloads.get(key, (0.0,))[0]
 
-    def extend_overload(self, key: FlowKey, now_ms: float) -> None:
-        self._overloads[key] = self.get_missed_timeout_ms(key), now_ms + MIN_TTL_MS
+    def measure_backlog_wait_ms(self, key: FlowKey, now_ms: float) -> float:
+        """Return how long the next request of the flow's backlog has waited. It must have one."""
+        return now_ms - self.flows[key._replace(is_demoted=True)].entries[0][-1].arrival_time_ms
+
+    def extend_overload(self, key: FlowKey, timeout_ms: float, now_ms: float) -> None:
+        """Start an overload with `timeout_ms`, unless the flow has one."""
+        self._overloads[key] = self.get_missed_timeout_ms(key) or timeout_ms, now_ms + MIN_TTL_MS
 
     def list_excess_requests(
         self, *, duration_ms: float, log_time_ms: float, now_ms: float

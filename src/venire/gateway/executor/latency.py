@@ -16,6 +16,8 @@ from venire.protocol.manifest import ModelManifest
 
 # Added to every timeout, for the scheduling jitter of three processes.
 TIMEOUT_MARGIN_MS: Final = 8.0
+# Between two calls of `Executor.handle_timer` while it has work.
+BUSY_TIMER_INTERVAL_MS: Final = 3
 # A task's shortest time to live: three of TCP's initial retransmission timeouts.
 MIN_TTL_MS: Final = 3_000
 # How much slower than expected a node, a task or a batch may be, as on a CPU without VNNI. Hence

@@ -52,6 +52,8 @@ class NodeLoads:
     def __init__(self, epoch: Epoch) -> None:
         self._epoch = epoch
         self._idle_times_ms: NDArray[np.float64] = np.empty(0)
+        # The time to each member's first message, as a share of the median time to a vote.
+        self._response_ratios: NDArray[np.float64] = np.empty(0)
         self._speeds: dict[bytes, _Speeds] = {}
         # By public key and model ID. A node can connect before it is a member.
         self._stated_speeds: dict[bytes, Mapping[bytes, float]] = {}
@@ -65,6 +67,7 @@ class NodeLoads:
             changed_keys.update(epoch.roster)
         self._epoch, size = epoch, len(epoch.keys_by_index)
         self._idle_times_ms = _resize(self._idle_times_ms, size, 0.0)
+        self._response_ratios = _resize(self._response_ratios, size, 0.0)
         self._unreported_indices.clear()
         self._speeds = {key: self._speeds.get(key) or _Speeds() for key in epoch.manifests}
         for speeds in self._speeds.values():
@@ -95,6 +98,15 @@ class NodeLoads:
             if backlog_ms and len(self._unreported_indices) < _MAX_REPORT_ENTRY_COUNT:
                 self._unreported_indices[index] = None
 
+    def record_response(self, public_key: bytes, ratio: float) -> None:
+        """`ratio` is the time to the member's first message, over its draw's median time to a vote.
+
+        It shows what a node cannot state: its wait for a core, and for a slow link.
+        """
+        if (index := self._epoch.indices.get(public_key)) is not None:
+            previous = self._response_ratios.item(index)
+            self._response_ratios[index] = (previous + min(ratio, MAX_SLOWDOWN)) / 2
+
     def record_duration(
         self, public_key: bytes, model_id: bytes, *, duration_ms: float, reference_ms: float
     ) -> None:
@@ -114,6 +126,7 @@ class NodeLoads:
     def update_speeds(self, now_ms: float) -> None:
         decay = 0.5 ** (max(now_ms - self._update_time_ms, 0) / _HALF_LIFE_MS)
         self._update_time_ms = now_ms
+        self._response_ratios *= decay
         for model_id, speeds in self._speeds.items():
             np.fmin(speeds.lowest, speeds.recent, out=speeds.lowest)
             speeds.is_median_stale = True
@@ -155,6 +168,7 @@ class NodeLoads:
             return excluded
         finish_ms = np.maximum(self._idle_times_ms[indices] - now_ms, 0)
         finish_ms += reference_ms * np.nan_to_num(speeds.recent[indices], nan=speeds.median)
+        finish_ms += median_ms * self._response_ratios[indices]
         median_ms = max(float(np.median(finish_ms)), median_ms)
         limit_ms = _MAX_FINISH_RATIO * median_ms + ACKNOWLEDGEMENT_THRESHOLD_MS
         count = int(np.count_nonzero(finish_ms <= limit_ms))

@@ -1,4 +1,4 @@
-"""Queues requests and decides when a batch starts. It sheds on facts, and predicts nothing."""
+"""Queues requests and decides when a batch starts. It sheds only what has been seen to queue."""
 
 import math
 from collections import Counter, defaultdict
@@ -24,6 +24,8 @@ from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 # Between the partial batches of a network's only gateway. Every signer checks every batch, and
 # the sum of that cost and of the requests' wait is least if it grows as the root of their count.
 _BATCH_INTERVAL_MS: Final = 60
+# Load lengthens that interval up to this many times. Twelve gateways then fit two cores.
+_MAX_INTERVAL_FACTOR: Final = 7.5
 # A tenant's bulk requests may hold as many bytes as remain free, and so may its interactive ones.
 # Either kind alone thus takes half.
 _MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
@@ -39,7 +41,6 @@ class BatchPlan:
     reference_ms: float  # The arithmetic of one task on the reference core.
     is_background: bool
     is_beyond_window: bool
-    is_minimal: bool  # Whether the window was at its minimum when it started.
     start_time_ms: float
     delays: BatchDelays
     is_deferred: bool = False  # Whether it has waited for another gateway's batch.
@@ -69,7 +70,7 @@ class Scheduler:
     def set_epoch(self, epoch: Epoch) -> None:
         """Drop the requests of retired models, which the ledger refuses at their deadlines."""
         manifests, previous, self._epoch = epoch.manifests, self._epoch.manifests, epoch
-        self.window.set_gateway_count(len(epoch.policy.gateways))
+        self.window.gateway_count = len(epoch.policy.gateways)
         if manifests.keys() != previous.keys():
             self.remove_requests(
                 [key for key, item in self.requests.items() if item.model_id not in manifests]
@@ -79,12 +80,12 @@ class Scheduler:
         """Return whether batches queue for longer than they should, or over a window waits."""
         queued_ms = sum([flow.cost_ms for flow in self.queue.flows.values()])
         return bool(self.requests) and (
-            self.delays.is_congested() or queued_ms > self.window.size_ms + FULL_BATCH_COST_MS
+            self.delays.load >= 2 or queued_ms > self.window.size_ms + FULL_BATCH_COST_MS
         )
 
     def estimate_batch_timeout_ms(self) -> float:
         """Return the time after which another gateway's batch is late."""
-        return max(TARGET_DELAY_MS * max(self.delays.get_load(), 1), 2 * self.duration.median_ms)
+        return max(TARGET_DELAY_MS * max(self.delays.load, 1), 2 * self.duration.median_ms)
 
     def count_overlapping_batches(self) -> float:
         """Return 1, plus the batches that start during another's round trips to the pool.
@@ -96,18 +97,28 @@ class Scheduler:
     def is_queue_full(self, key: FlowKey, *, timeout_ms: float, is_sheddable: bool) -> bool:
         """A request that is bound on arrival cannot be shed later, so it needs a short backlog.
 
-        One that could be shed is rejected at once if its flow has just missed a similar timeout,
-        and still has two windows of work queued.
+        For one that could be shed, the flow is overloaded once it has missed a similar timeout, or
+        once its standing queue holds twice what a loaded window can finish in `timeout_ms`. The
+        queue is then kept so short that `list_excess_requests` finds nothing in it.
         """
         tenant_size_bytes = self._tenant_sizes_bytes[key.tenant_id, key.is_bulk]
         if tenant_size_bytes + self._size_bytes >= _MAX_SIZE_BYTES:
             return True
         if not is_sheddable:
             return self.has_long_backlog(key, timeout_ms)
-        if key.is_bulk or timeout_ms > 2 * self.queue.get_missed_timeout_ms(key):
+        if key.is_bulk or not (backlog_ms := self._get_backlog_ms(key)):
             return False
-        if is_full := self._get_backlog_ms(key) > 2 * max(self.window.size_ms, TASK_OVERHEAD_MS):
-            self.queue.extend_overload(key, self._arrival_time_ms)
+        capacity_ms, now_ms = self.window.estimate_capacity_ms(timeout_ms), self._arrival_time_ms
+        if timeout_ms <= 2 * self.queue.get_missed_timeout_ms(key):
+            is_full = backlog_ms > capacity_ms / MAX_SLOWDOWN / 2
+        else:
+            is_full = (
+                backlog_ms > 2 * capacity_ms
+                and self.delays.load > 1 / 2
+                and self.queue.measure_backlog_wait_ms(key, now_ms) > timeout_ms / MAX_SLOWDOWN
+            )
+        if is_full:
+            self.queue.extend_overload(key, timeout_ms, now_ms)
         return is_full
 
     def has_long_backlog(self, key: FlowKey, timeout_ms: float) -> bool:
@@ -117,10 +128,11 @@ class Scheduler:
         backlog_ms = self._get_backlog_ms(key)
         if backlog_ms and self.queue.get_missed_timeout_ms(key):
             return True
-        # An idle gateway's window is merely untested. Bulk items can wait unbound instead.
-        idle_ms = 2 * self.window.initial_size_ms * (not (key.is_bulk or self.window.is_minimal()))
-        limit_ms = max(self._get_cost_limit_ms(), idle_ms)
-        return backlog_ms > max(timeout_ms / MIN_TTL_MS, 1.0) * limit_ms
+        limit_ms = self._get_cost_limit_ms()
+        if not key.is_bulk and self.delays.load < 1 / 2:
+            # An idle gateway's window is merely untested. Bulk items can wait unbound instead.
+            limit_ms = max(limit_ms, 2 * (self.window.initial_size_ms - TASK_OVERHEAD_MS))
+        return backlog_ms > timeout_ms / MIN_TTL_MS * limit_ms
 
     def add_request(self, request: Request, now_ms: float) -> None:
         """Queue `request` in place of any other with its key."""
@@ -133,7 +145,8 @@ class Scheduler:
             self._count_size(request, 1)
             self.queue.push_request(request)
             flow = self.queue.flows[key := get_flow_key(request)]
-            is_long = flow.cost_ms - request.cost_ms > self._get_cost_limit_ms()
+            limit_ms = max(self._get_cost_limit_ms(), TASK_OVERHEAD_MS)
+            is_long = flow.cost_ms - request.cost_ms > limit_ms
             if not request.is_bulk and (is_long or flow.batch_share > 1):
                 self.queue.demote_flow(key)
                 self._backlogs.record_demotion(key)
@@ -157,49 +170,48 @@ class Scheduler:
 
         Flows without a backlog need not wait for the window. A backlog always has one batch.
         """
-        flows, window = self.queue.flows, self.window
+        flows = self.queue.flows
         if not flows:
             return None
-        load, limit_ms = self.delays.get_load(), self._get_cost_limit_ms()
         extra_count = sum([plan.is_beyond_window for plan in self.plans])
-        is_open = window.is_open(load, now_ms, is_empty=extra_count == len(self.plans))
-        # The batches' overhead alone then overloads the network, so they run one at a time.
-        is_serial = load > 1 and window.is_minimal()
-        if is_serial and not all(plan.is_deferred for plan in self.plans):
-            return None
+        free_ms = self.window.size_ms - self.window.running_cost_ms - TASK_OVERHEAD_MS
+        limit_ms = self._get_cost_limit_ms()
+        is_open = free_ms >= min(limit_ms, FULL_BATCH_COST_MS) / 2 or extra_count == len(self.plans)
         if not is_open and extra_count >= PIPELINE_DEPTH:
             return None
-        model_ids = self._find_due_models(usable_model_ids, load, limit_ms * is_open, now_ms)
+        limit_ms = min(limit_ms, max(free_ms, limit_ms / 2)) * is_open
+        model_ids = {key for key in usable_model_ids if self._is_due(key, limit_ms, now_ms)}
         if not model_ids:
             return None
         self._backlogs.record_queued_flows(flows, now_ms)
         sparse_keys = [key for key in flows if self._is_sparse(key, now_ms)]
         self._backlogs.record_sparse_flows(sparse_keys, now_ms)
-        self.delays.is_pool_shared = self._backlogs.is_pool_shared()
         keys = [key for key in (flows if is_open else sparse_keys) if key.model_id in model_ids]
         if not keys:
             return None
         model_id = self.queue.find_next_request(keys).model_id
-        if not is_open:
-            # A tenant's backlog has the same share, so this leaves room for all of these flows.
-            min_ms = 2 * sum([flows[key].cost_ms for key in keys if key.model_id == model_id])
-            free_ms = (2 * window.size_ms - window.running_cost_ms) * (load < 2)
-            limit_ms = min(max(free_ms, min_ms), limit_ms)
-        limit_ms = min(limit_ms, self._compute_max_cost_ms(model_id))
+        # A tenant's backlog has the same share, so this leaves room for all of these flows.
+        min_ms = 2 * sum([flows[key].cost_ms for key in sparse_keys if key.model_id == model_id])
+        limit_ms = min(max(limit_ms, min_ms), self._compute_max_cost_ms(model_id))
         requests = self.queue.take_requests(model_id, limit_ms, is_strict=not is_open)
         return self._start_batch(requests, now_ms, is_beyond_window=not is_open)
 
     def finish_batch(self, plan: BatchPlan, now_ms: float) -> None:
         """Adjust the window, and queue anew the requests that have no outcome."""
         window, duration_ms = self.window, now_ms - plan.start_time_ms
-        load = self.delays.record_batch(
-            plan.delays, is_minimal=plan.is_minimal and window.is_minimal()
+        excess_ms = self.delays.record_batch(
+            plan.delays,
+            max_task_ms=max([item.task_ms for item in self.plans]),
+            is_pool_shared=self._backlogs.is_pool_shared(),
+            is_minimal=window.is_minimal(),
         )
-        max_growth = 2 if self.delays.is_pool_shared else MAX_SLOWDOWN
-        window.finish_batch(plan.cost_ms, self.delays.get_load(), max_growth=max_growth)
-        if plan.is_minimal and not plan.is_beyond_window and load > 1:
-            window.postpone_opening(cost_ms=plan.cost_ms, duration_ms=duration_ms, now_ms=now_ms)
-        self.delays.running.remove(plan.delays)
+        window.finish_batch(
+            plan.cost_ms + TASK_OVERHEAD_MS,
+            duration_ms=duration_ms,
+            excess_ms=excess_ms,
+            has_backlog=any(key.is_bulk or key.is_demoted for key in self.queue.flows),
+            now_ms=now_ms,
+        )
         self.plans.remove(plan)
         if not (plan.is_deferred or all(request.is_active for request in plan.requests)):
             self.duration.add_sample(cost_ms=plan.cost_ms, duration_ms=duration_ms)
@@ -216,53 +228,50 @@ class Scheduler:
 
         One large batch would idle the nodes and links during its other stages, and then queue.
         """
-        depth = PIPELINE_DEPTH / len(self._epoch.policy.gateways)
-        size_ms = self.window.size_ms / max(depth, self.count_overlapping_batches())
-        return max(size_ms, TASK_OVERHEAD_MS)
+        window = self.window
+        depth = max(PIPELINE_DEPTH / window.gateway_count, self.count_overlapping_batches())
+        min_ms = TASK_OVERHEAD_MS / math.sqrt(window.gateway_count)
+        return max(window.size_ms / depth - TASK_OVERHEAD_MS, min_ms)
 
     def _get_span(self, model_id: bytes) -> int:
         return len(self._epoch.policy.list_committee_segments(model_id)[0])
 
     def _compute_max_cost_ms(self, model_id: bytes) -> float:
-        """Return the cost at which the workers and a check take a quarter of the default deadline.
+        """Return the cost at which a task takes 250 ms, so that a batch takes about 2.5 s.
 
         A later deadline allows no more, since a longer task would delay others at its nodes.
         """
-        cost_count = SEGMENT_COUNT + MAX_SLOWDOWN * self._get_span(model_id)
-        return DEFAULT_DEADLINE_MS / MAX_SLOWDOWN / cost_count
+        task_count = SEGMENT_COUNT + MAX_SLOWDOWN
+        return DEFAULT_DEADLINE_MS / MAX_SLOWDOWN / task_count / self._get_span(model_id)
 
     def _get_interval_ms(self) -> float:
         return _BATCH_INTERVAL_MS * math.sqrt(len(self._epoch.policy.gateways))
 
-    def _find_due_models(
-        self, model_ids: set[bytes], load: float, limit_ms: float, now_ms: float
-    ) -> set[bytes]:
+    def _is_due(self, model_id: bytes, limit_ms: float, now_ms: float) -> bool:
         """A batch costs about 200 signatures whatever its size, so a partial one waits for more.
 
-        It waits longer while work queues, unless that overhead is already negligible. On an idle
-        gateway, the few callers may all be waiting for their answers, so it waits only in
-        proportion to the previous batch.
+        It waits longer while work queues, the more so the smaller it is. On an idle gateway, the
+        few callers may all be waiting for their answers, so it waits only in proportion to the
+        previous batch. `limit_ms` is the cost that the window allows.
         """
-        interval_ms, min_factor = self._get_interval_ms(), 1.0
-        if not self.plans:
-            network_count = (self._last_request_count - 1) * len(self._epoch.policy.gateways)
-            min_factor = min(network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS, 1.0)
-        extra_factor = min(self._compute_pacing_factor(load), 2)
-        due_ids = set()
-        for model_id in model_ids:
-            waited_ms = now_ms - self._start_times_ms.get(model_id, -math.inf)
-            cost_ms, full_cost_ms = self._measure_next_batch(model_id, limit_ms)
-            factor = min_factor + extra_factor * (cost_ms < FULL_BATCH_COST_MS)
-            if waited_ms >= factor * interval_ms or cost_ms >= full_cost_ms:
-                due_ids.add(model_id)
-        return due_ids
-
-    def _compute_pacing_factor(self, load: float) -> float:
-        """Return by how many intervals `load` postpones a partial batch."""
-        if not self._backlogs.has_any_backlog():
-            # The window then limits nothing, so the pacing alone must hold the delay at its target.
-            return (2 * load) ** MAX_SLOWDOWN
-        return load**2 * (self.delays.is_pool_shared or self.window.is_minimal())
+        flows = [flow for key, flow in self.queue.flows.items() if key.model_id == model_id]
+        cost_ms = sum([flow.cost_ms for flow in flows])
+        is_full = sum([flow.batch_share for flow in flows]) >= 1
+        if limit_ms >= FULL_BATCH_COST_MS and (
+            is_full or cost_ms >= self._compute_max_cost_ms(model_id)
+        ):
+            return True
+        if cost_ms >= limit_ms > 2 * TASK_OVERHEAD_MS:
+            # It cannot grow, and only keeps its distance from the batches in transit.
+            factor = 1 - 1 / self.count_overlapping_batches()
+        else:
+            network_count = (self._last_request_count - 1) * self.window.gateway_count
+            factor = 1.0 if self.plans else network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS
+            load_factor = min(2 * self.delays.load**2, 1) * _MAX_INTERVAL_FACTOR
+            load_factor *= 1 - min(cost_ms, limit_ms) / FULL_BATCH_COST_MS
+            factor = max(min(factor, 1.0), load_factor)
+        waited_ms = now_ms - self._start_times_ms.get(model_id, -math.inf)
+        return waited_ms >= factor * self._get_interval_ms()
 
     def _is_sparse(self, key: FlowKey, now_ms: float) -> bool:
         """Return whether the flow has no backlog, or only a few requests follow its burst."""
@@ -272,19 +281,8 @@ class Scheduler:
             return False
         flow = self.queue.flows[key]
         waited_ms = now_ms - flow.entries[0][-1].arrival_time_ms
-        return flow.cost_ms < TASK_OVERHEAD_MS / 2 and waited_ms >= self._get_interval_ms()
-
-    def _measure_next_batch(self, model_id: bytes, limit_ms: float) -> tuple[float, float]:
-        """Return the cost that a batch could take now, and that at which it is full.
-
-        The first is 0 if it is below FULL_BATCH_COST_MS.
-        """
-        flows = [flow for key, flow in self.queue.flows.items() if key.model_id == model_id]
-        cost_ms = sum([flow.cost_ms for flow in flows])
-        if min(cost_ms, limit_ms) < FULL_BATCH_COST_MS:
-            return 0.0, math.inf
-        full_cost_ms = cost_ms / sum([flow.batch_share for flow in flows])
-        return min(cost_ms, limit_ms), min(full_cost_ms, self._compute_max_cost_ms(model_id))
+        max_cost_ms = self.window.estimate_capacity_ms(waited_ms) / MAX_SLOWDOWN
+        return flow.cost_ms < max_cost_ms and waited_ms >= self._get_interval_ms()
 
     def _start_batch(
         self, requests: list[Request], now_ms: float, *, is_beyond_window: bool
@@ -298,13 +296,11 @@ class Scheduler:
             reference_ms=span * sum([request.reference_ms for request in requests]),
             is_background=all(request.is_bulk or request.is_demoted for request in requests),
             is_beyond_window=is_beyond_window,
-            is_minimal=self.window.is_minimal(),
             start_time_ms=now_ms,
             delays=BatchDelays(model_id, span * cost_ms),
         )
-        self.delays.running.append(plan.delays)
         self.plans.append(plan)
-        self.window.running_cost_ms += plan.cost_ms
+        self.window.running_cost_ms += plan.cost_ms + TASK_OVERHEAD_MS
         self._start_times_ms[model_id], self._last_request_count = now_ms, len(requests)
         return plan
 
