@@ -26,12 +26,12 @@ def create_loads(epoch, slowdowns=()):
     return loads
 
 
-def list_excluded(loads, *, failed=(), now_ms=0, task_ms=TASK_MS):
+def list_excluded(loads, *, failed=(), now_ms=0, task_ms=TASK_MS, median_ms=None):
     bitmap = loads.exclude_slow_members(
         encode_bitmap(failed),
         MODEL_ID,
         reference_ms=task_ms,
-        median_ms=task_ms,
+        median_ms=median_ms or task_ms,
         min_count=60,
         now_ms=now_ms,
     )
@@ -83,3 +83,15 @@ def test_report_with_unknown_indices_or_a_partial_entry_changes_nothing(epoch):
     loads = create_loads(epoch)
     loads.apply_report(b"\xff" * 17, 0)
     assert list_excluded(loads) == []
+
+
+def test_member_that_waits_for_a_core_is_excluded_until_that_is_forgotten(epoch):
+    loads = create_loads(epoch)
+    for _ in range(3):
+        for index, key in enumerate(KEYS):
+            loads.record_response(key, {3: 4.0, 4: 1.5}.get(index, 1.0))
+    assert list_excluded(loads, task_ms=5, median_ms=100) == [3]
+    # Once the pool is quick, the same ratio is only a few milliseconds.
+    assert list_excluded(loads, task_ms=5, median_ms=5) == []
+    loads.update_speeds(60_000)
+    assert list_excluded(loads, task_ms=5, median_ms=100) == []

@@ -60,3 +60,20 @@ def test_overloaded_flow_is_rejected_on_arrival():
         if not is_certified and start > network.start_ms + 3_000
     ]
     assert waits_ms.count(0) > 0.9 * len(waits_ms) > 1_000
+
+
+def test_overload_is_recognized_before_a_deadline_is_missed():
+    load = Load("noisy", 200_000, start_s=0)
+    network, _ = run_case(
+        replace(CASES["noisy-tenant"], node_count=50, loads=(load,), duration_s=6)
+    )
+    results = network.clients.results["noisy"]
+    late_results = [item for item in results if item[0] > network.start_ms + 4_000]
+    waits_ms = [end - start for start, end, is_certified in late_results if not is_certified]
+    assert waits_ms.count(0) > len(late_results) / 2
+
+
+def test_delay_of_the_log_does_not_close_the_window():
+    case = replace(CASES["peak"], node_count=100, gateway_count=1, log_delay_ms=900, duration_s=8)
+    _, results = run_case(replace(case, loads=(Load("steady", 20_000),)))
+    assert None not in results["steady"]

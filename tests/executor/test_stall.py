@@ -54,7 +54,7 @@ def test_burst_that_misses_its_deadlines_gets_429_and_can_retry_its_ids():
             ]
             cluster.loop.run_for(15)
         shed = [item for item in operations if item.error is OverloadedError]
-        assert len(shed) >= 260 and any(item.end_s - item.start_s > 0.5 for item in shed)
+        assert len(shed) == 300 and any(item.end_s - item.start_s > 0.5 for item in shed)
         retries = [clients.start_operation(gateway, item.request_id, "other") for item in shed[:5]]
         clients.wait_for_results(retries)
         assert count_certified(retries) == 5 and cluster.loop.errors == []

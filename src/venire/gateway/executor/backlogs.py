@@ -19,6 +19,9 @@ class Backlogs:
         """A tenant's bulk and its interactive requests count apart."""
         return (key.tenant_id, key.is_bulk) in self._times_ms
 
+    def has_interactive_backlog(self) -> bool:
+        return not all(is_bulk for _, is_bulk in self._times_ms)
+
     def is_pool_shared(self) -> bool:
         """Return whether requests without a backlog arrive beside one."""
         return bool(self._times_ms and self._sparse_times_ms)

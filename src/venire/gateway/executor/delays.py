@@ -122,15 +122,13 @@ class Delays:
         load = min(max(delay_ms / target_ms, 0.0), MAX_SLOWDOWN)
         # A batch without a check, such as a duplicate, gives only a lower bound.
         if "check" in batch.delays_ms or load > self.load:
-            # A stall says nothing about the capacity, so one quick batch outweighs it.
-            self.load = min((self.load + load) / 2, 2 * load)
-        delay_ms -= min(_LOOP_ITERATION_COUNT * self._loop_lag_ms, _MAX_ALLOWANCE_MS)
+            self.load = (self.load + load) / 2
         if is_minimal and delay_ms > target_ms:
             self.base_times.raise_times()
-        if not is_pool_shared:
-            return delay_ms - target_ms
+        lag_ms = _LOOP_ITERATION_COUNT * self._loop_lag_ms
         log_delay_ms = sum([batch.delays_ms.get(stage, 0.0) for stage in _LOG_STAGES])
-        shared_excess_ms = (
-            delay_ms - log_delay_ms + (log_delay_ms - target_ms) / _SHARED_POOL_WEIGHT
-        )
-        return max(delay_ms - target_ms, shared_excess_ms)
+        # The operator's cost is per batch, so the pacing relieves it, and a smaller window hardly.
+        operator_ms = min(log_delay_ms + lag_ms, max(delay_ms, 0.0), _MAX_ALLOWANCE_MS)
+        if is_pool_shared:
+            return delay_ms - operator_ms + (operator_ms - target_ms) / _SHARED_POOL_WEIGHT
+        return delay_ms - operator_ms - target_ms

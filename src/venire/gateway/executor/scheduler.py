@@ -43,6 +43,7 @@ class BatchPlan:
     is_beyond_window: bool
     start_time_ms: float
     delays: BatchDelays
+    peak_cost_ms: float = 0.0  # The most that the window has held while it ran.
     is_deferred: bool = False  # Whether it has waited for another gateway's batch.
 
 
@@ -77,10 +78,15 @@ class Scheduler:
             )
 
     def is_congested(self) -> bool:
-        """Return whether batches queue for longer than they should, or over a window waits."""
+        """Return whether batches queue for longer than they should, or requests have queued.
+
+        The first requests of a burst are in flight, and still count once its backlog is shed.
+        """
         queued_ms = sum([flow.cost_ms for flow in self.queue.flows.values()])
         return bool(self.requests) and (
-            self.delays.load >= 2 or queued_ms > self.window.size_ms + FULL_BATCH_COST_MS
+            self.delays.load >= 2
+            or queued_ms > self.window.size_ms + FULL_BATCH_COST_MS
+            or self._backlogs.has_interactive_backlog()
         )
 
     def estimate_batch_timeout_ms(self) -> float:
@@ -171,7 +177,9 @@ class Scheduler:
         Flows without a backlog need not wait for the window. A backlog always has one batch.
         """
         flows = self.queue.flows
-        if not flows:
+        # The batches' overhead alone then overloads the network, so they run one at a time.
+        is_serial = self.delays.load > 1 and self.window.is_minimal()
+        if not flows or (is_serial and not all(plan.is_deferred for plan in self.plans)):
             return None
         extra_count = sum([plan.is_beyond_window for plan in self.plans])
         free_ms = self.window.size_ms - self.window.running_cost_ms - TASK_OVERHEAD_MS
@@ -207,6 +215,7 @@ class Scheduler:
         )
         window.finish_batch(
             plan.cost_ms + TASK_OVERHEAD_MS,
+            peak_cost_ms=plan.peak_cost_ms,
             duration_ms=duration_ms,
             excess_ms=excess_ms,
             has_backlog=any(key.is_bulk or key.is_demoted for key in self.queue.flows),
@@ -301,6 +310,8 @@ class Scheduler:
         )
         self.plans.append(plan)
         self.window.running_cost_ms += plan.cost_ms + TASK_OVERHEAD_MS
+        for item in self.plans:
+            item.peak_cost_ms = max(item.peak_cost_ms, self.window.running_cost_ms)
         self._start_times_ms[model_id], self._last_request_count = now_ms, len(requests)
         return plan
 

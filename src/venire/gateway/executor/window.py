@@ -40,12 +40,16 @@ class Window:
         self,
         cost_ms: float,
         *,
+        peak_cost_ms: float,
         duration_ms: float,
         excess_ms: float,
         has_backlog: bool,
         now_ms: float,
     ) -> None:
-        """`excess_ms` is the batch's queueing delay less its target, and can be negative.
+        """Adjust the size to a batch that ends.
+
+        `peak_cost_ms` is the most that was in flight while it ran. `excess_ms` is its queueing
+        delay less its target, and can be negative.
 
         By Little's law, scaling the work in flight scales a batch's duration by at most as much.
         The size moves to that estimate over one window of batches, in which it at most halves.
@@ -54,15 +58,13 @@ class Window:
         busy_share = min(duration_ms / max(now_ms - self._finish_time_ms, 1), 1)
         factor = 2 if has_backlog else max(busy_share, 1 / self.gateway_count)
         max_tested_ms = self.size_ms if excess_ms > 0 else max(self.size_ms, cost_ms)
-        tested_ms = min(factor * self.running_cost_ms, max_tested_ms)
+        tested_ms = min(factor * peak_cost_ms, max_tested_ms)
         self._finish_time_ms, self._target_duration_ms = now_ms, max(duration_ms - excess_ms, 1)
         # The workers' arithmetic is most of a heavy batch's duration, and occupies only 12 nodes.
         scaled_ms = max(duration_ms - SEGMENT_COUNT * cost_ms, _MIN_DURATION_MS)
         estimate_ms = tested_ms * max(1 - excess_ms / scaled_ms, 0)
         # As in FAST TCP, an increase that favors small windows makes all gateways' converge.
         estimate_ms += math.sqrt(estimate_ms * TASK_OVERHEAD_MS) / 8
-        self.size_ms += (
-            max(estimate_ms - self.size_ms, -self.size_ms / 2) * cost_ms / self.running_cost_ms
-        )
-        self.size_ms = max(self.size_ms, TASK_OVERHEAD_MS)
+        change_ms = max(estimate_ms - self.size_ms, -self.size_ms / 2) * cost_ms / peak_cost_ms
+        self.size_ms = max(self.size_ms + change_ms, TASK_OVERHEAD_MS)
         self.running_cost_ms -= cost_ms

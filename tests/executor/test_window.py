@@ -1,0 +1,47 @@
+"""How the window follows the durations of batches, and which delays count."""
+
+import pytest
+
+from venire.gateway.executor.delays import BatchDelays, Delays
+from venire.gateway.executor.window import TARGET_DELAY_MS, Window
+
+
+def finish_window(window, duration_ms):
+    """Run a backlog's whole window of batches, which take 100 ms without queueing."""
+    size_ms = window.running_cost_ms = window.size_ms
+    for _ in range(100):
+        window.finish_batch(
+            size_ms / 100,
+            peak_cost_ms=size_ms,
+            duration_ms=duration_ms,
+            excess_ms=duration_ms - 100 - TARGET_DELAY_MS,
+            has_backlog=True,
+            now_ms=0,
+        )
+
+
+@pytest.mark.parametrize("capacity_per_ms", [0.01, 0.1, 1.0])
+def test_window_reaches_the_capacity_in_a_few_round_trips(capacity_per_ms):
+    window, durations_ms = Window(gateway_count=3), []
+    for _ in range(12):
+        durations_ms.append(max(100, window.size_ms / capacity_per_ms))
+        finish_window(window, durations_ms[-1])
+    assert durations_ms[5:] == pytest.approx([100 + TARGET_DELAY_MS] * 7, rel=0.1)
+
+
+def test_stall_at_most_halves_the_window():
+    window = Window(gateway_count=3)
+    window.size_ms = 40.0
+    finish_window(window, 9_000)
+    assert 20 <= window.size_ms < 40
+
+
+@pytest.mark.parametrize(("timer_interval_ms", "is_over_target"), [(3, True), (50, False)])
+def test_lag_of_the_gateways_own_loop_is_no_queue_of_the_pool(timer_interval_ms, is_over_target):
+    delays = Delays()
+    for _ in range(1_000):
+        delays.record_timer(timer_interval_ms)
+    for check_ms in (20, 900):
+        delays.record_stage(batch := BatchDelays(b"", task_ms=1), "check", check_ms)
+    excess_ms = delays.record_batch(batch, max_task_ms=1, is_pool_shared=False, is_minimal=False)
+    assert (excess_ms > 0) == is_over_target
