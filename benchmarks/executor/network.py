@@ -29,6 +29,7 @@ _WIDE_AREA_SITES = [Site(15, 5, 0), Site(80, 15, 0.002), Site(200, 30, 0.005)]
 _COMPRESSION_RATIO = 0.76
 _FAULT_START_MS = 2_000
 _FLOOD_INTERVAL_MS = 1_000
+_ROUND_INTERVAL_MS = 200
 _TIMER_INTERVAL_MS = 3
 
 
@@ -115,7 +116,7 @@ class ModeledNetwork:
             gateway = Gateway(name, executor, self.clock)
         for node in self.nodes.values():
             self._connect_node(gateway, node)
-        self._sign_round(gateway, None)
+        self._sign_empty_rounds(gateway)
         self.clock.call_later(_TIMER_INTERVAL_MS * self.random.random(), self._run_timer, gateway)
         return gateway
 
@@ -219,9 +220,7 @@ class ModeledNetwork:
                 max(self._commit_time_ms, self.clock.now_ms) + self.case.commit_ms
             )
             delay_ms += self._commit_time_ms - self.case.commit_ms - self.clock.now_ms
-        stalled_ms = self.clock.now_ms - self.start_ms - _FAULT_START_MS
-        if 0 <= stalled_ms < 1000 * self.case.stall_s:
-            delay_ms += 1000 * self.case.stall_s - stalled_ms
+        delay_ms += self._measure_stall_ms()
         arguments = (entry, self._sign_round, gateway, entry)
         self.clock.call_later(delay_ms, gateway.handle_event, *arguments)
 
@@ -239,8 +238,20 @@ class ModeledNetwork:
         for _ in range(round(cost_ms / 3) * self.case.has_shared_operator):
             self.clock.call_later(100 * self.random.random(), self.machines[0].run_job, 3, int)
 
+    def _sign_empty_rounds(self, gateway):
+        if not self._measure_stall_ms():
+            self._sign_round(gateway, None)
+        self.clock.call_later(_ROUND_INTERVAL_MS, self._sign_empty_rounds, gateway)
+
+    def _measure_stall_ms(self):
+        """Return for how much longer the log is stalled."""
+        elapsed_ms = self.clock.now_ms - self.start_ms - _FAULT_START_MS
+        return max(1000 * self.case.stall_s - elapsed_ms, 0) if elapsed_ms >= 0 else 0
+
     def _sign_round(self, gateway, entry):
-        header = SimpleNamespace(time_ms=self.clock.now_ms, dishonest_count=len(self.nodes) // 5)
+        header = SimpleNamespace(
+            time_ms=self.clock.now_ms, log_position=0, dishonest_count=len(self.nodes) // 5
+        )
         request_keys = getattr(entry, "request_keys", ())
         summary = RoundSummary(
             SignedHeader(header, self.random.randbytes(48)),

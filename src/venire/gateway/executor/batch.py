@@ -5,6 +5,7 @@ after which it commits again, and repeats that commit if the ledger rejects it. 
 failure, the executor queues its requests anew.
 """
 
+import math
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -154,6 +155,13 @@ class Batch:
 
     def is_drawn(self) -> bool:
         return bool(self._commit and self._commit.checks)
+
+    def get_append_time_ms(self) -> float:
+        """Return since when this batch has awaited a round, or infinity if it does not."""
+        commit = self._commit
+        if commit and commit.checks:
+            return math.inf if commit.settle_time_ms is None else commit.settle_time_ms
+        return commit.commit_time_ms if commit else math.inf
 
     def has_committed(self) -> bool:
         return self._commit_count > 0

@@ -30,6 +30,7 @@ from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_ttl_ms
 from venire.gateway.executor.pings import PING_INTERVAL_MS, Pinger
 from venire.gateway.executor.scheduler import Scheduler
 from venire.gateway.executor.signatures import find_valid_eviction
+from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.executor.workers import WorkerPool
 from venire.protocol.entries import Commit, Entry, Evict, LoggedEntry, Settle
 from venire.protocol.epochs import Epoch
@@ -80,6 +81,7 @@ class Executor:
         self._peer_batches = PeerBatches(identity.name)
         self._announcements: dict[Batch, BatchAnnouncement] = {}  # Of the running batches.
         self._log_time_ms = 0
+        self._round_time_ms = now_ms  # When the latest round arrived.
         self._evictions: dict[bytes, list[Evict]] = {}  # Unverified, by public key.
         self._retry_delay_ms = MAINTENANCE_INTERVAL_MS
         self._timer_time_ms = self._progress_time_ms = self._sweep_time_ms = now_ms
@@ -162,6 +164,7 @@ class Executor:
         """Process each signed round in order."""
         header, epoch = summary.signed_header.header, summary.epoch
         self.has_handled_round, self._log_time_ms = True, header.time_ms
+        self._round_time_ms = now_ms
         if epoch is not self._epoch or header.dishonest_count != self._dishonest_count:
             self._epoch, self._dishonest_count = epoch, header.dishonest_count
             self.detector.set_epoch(epoch, dishonest_count=header.dishonest_count)
@@ -216,6 +219,8 @@ class Executor:
         effects: list[Effect] = []
         if not self.scheduler.queue.flows or now_ms < self._retry_time_ms:
             return effects
+        if self._is_log_stalled(now_ms):
+            return effects
         model_ids = set(filter(self.detector.can_reach_quorum, self._epoch.manifests))
         while plan := self.scheduler.plan_batch(model_ids, now_ms):
             batch_id = next(self._batch_ids)
@@ -267,6 +272,13 @@ class Executor:
             }
             for model_id in manifests
         }
+
+    def _is_log_stalled(self, now_ms: float) -> bool:
+        """Further batches would all be drawn at once. One large batch afterward costs less."""
+        cutoff_ms = now_ms - TARGET_DELAY_MS / 2
+        return self._round_time_ms < cutoff_ms and any(
+            batch.get_append_time_ms() < cutoff_ms for batch in self._announcements
+        )
 
     def _has_work(self, now_ms: float) -> bool:
         """Return whether a batch is running and not deferred, or waits to be repeated."""

@@ -239,7 +239,7 @@ class Scheduler:
         """
         window = self.window
         depth = max(PIPELINE_DEPTH / window.gateway_count, self.count_overlapping_batches())
-        min_ms = TASK_OVERHEAD_MS / math.sqrt(window.gateway_count)
+        min_ms = TASK_OVERHEAD_MS * min(PIPELINE_DEPTH / window.gateway_count, 1)
         return max(window.size_ms / depth - TASK_OVERHEAD_MS, min_ms)
 
     def _get_span(self, model_id: bytes) -> int:
