@@ -12,6 +12,7 @@ def finish_window(window, duration_ms):
     for _ in range(100):
         window.finish_batch(
             size_ms / 100,
+            start_size_ms=size_ms,
             peak_cost_ms=size_ms,
             duration_ms=duration_ms,
             excess_ms=duration_ms - 100 - TARGET_DELAY_MS,

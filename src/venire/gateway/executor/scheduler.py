@@ -42,6 +42,7 @@ class BatchPlan:
     is_background: bool
     is_beyond_window: bool
     start_time_ms: float
+    start_size_ms: float  # Of the window.
     delays: BatchDelays
     peak_cost_ms: float = 0.0  # The most that the window has held while it ran.
     is_deferred: bool = False  # Whether it has waited for another gateway's batch.
@@ -215,6 +216,7 @@ class Scheduler:
         )
         window.finish_batch(
             plan.cost_ms + TASK_OVERHEAD_MS,
+            start_size_ms=plan.start_size_ms,
             peak_cost_ms=plan.peak_cost_ms,
             duration_ms=duration_ms,
             excess_ms=excess_ms,
@@ -306,6 +308,7 @@ class Scheduler:
             is_background=all(request.is_bulk or request.is_demoted for request in requests),
             is_beyond_window=is_beyond_window,
             start_time_ms=now_ms,
+            start_size_ms=self.window.size_ms,
             delays=BatchDelays(model_id, span * cost_ms),
         )
         self.plans.append(plan)

@@ -16,6 +16,8 @@ TARGET_DELAY_MS: Final = 500.0
 PIPELINE_DEPTH: Final = 3
 # A shorter batch counts as this long, so that a window grows at most about tenfold.
 _MIN_DURATION_MS: Final = TARGET_DELAY_MS / 10
+# Of one batch's estimate. A window of many batches would otherwise react only after seconds.
+_MIN_WEIGHT: Final = 1 / 8
 
 
 class Window:
@@ -40,6 +42,7 @@ class Window:
         self,
         cost_ms: float,
         *,
+        start_size_ms: float,
         peak_cost_ms: float,
         duration_ms: float,
         excess_ms: float,
@@ -48,16 +51,16 @@ class Window:
     ) -> None:
         """Adjust the size to a batch that ends.
 
-        `peak_cost_ms` is the most that was in flight while it ran. `excess_ms` is its queueing
-        delay less its target, and can be negative.
+        `start_size_ms` is the size when it started, and `peak_cost_ms` the most that was in flight
+        while it ran. `excess_ms` is its queueing delay less its target, and can be negative.
 
         By Little's law, scaling the work in flight scales a batch's duration by at most as much.
-        The size moves to that estimate over one window of batches, in which it at most halves.
+        The size is a moving average of that estimate, and at most halves in one round trip.
         """
         # A size that is not used is not tested, and the other gateways may be as idle as this one.
         busy_share = min(duration_ms / max(now_ms - self._finish_time_ms, 1), 1)
         factor = 2 if has_backlog else max(busy_share, 1 / self.gateway_count)
-        max_tested_ms = self.size_ms if excess_ms > 0 else max(self.size_ms, cost_ms)
+        max_tested_ms = start_size_ms if excess_ms > 0 else max(start_size_ms, cost_ms)
         tested_ms = min(factor * peak_cost_ms, max_tested_ms)
         self._finish_time_ms, self._target_duration_ms = now_ms, max(duration_ms - excess_ms, 1)
         # The workers' arithmetic is most of a heavy batch's duration, and occupies only 12 nodes.
@@ -65,6 +68,7 @@ class Window:
         estimate_ms = tested_ms * max(1 - excess_ms / scaled_ms, 0)
         # As in FAST TCP, an increase that favors small windows makes all gateways' converge.
         estimate_ms += math.sqrt(estimate_ms * TASK_OVERHEAD_MS) / 8
-        change_ms = max(estimate_ms - self.size_ms, -self.size_ms / 2) * cost_ms / peak_cost_ms
-        self.size_ms = max(self.size_ms + change_ms, TASK_OVERHEAD_MS)
+        weight = max(cost_ms / peak_cost_ms, _MIN_WEIGHT)
+        self.size_ms += weight * (max(estimate_ms, start_size_ms / 2) - self.size_ms)
+        self.size_ms = max(self.size_ms, TASK_OVERHEAD_MS)
         self.running_cost_ms -= cost_ms
