@@ -1,99 +1,124 @@
 # The ledger's part of rules version 4
 
-This is a design. Only the key set was [prototyped and measured](key-set.md). The other costs are
-estimates from the [present ledger's profile](ledger-loop.md).
+[The protocol](../docs/protocol.md#version-4) has the format. This entry says why it differs from the first design, what each part
+costs, and what remains. Times are from a shared Ice Lake unless stated otherwise.
 
 ## Problem
 
-Every replica's loop still hashes each request four times, looks its key up and stores it. A header
-commits to a round's changes and not to the state, so an empty replica replays the whole history.
-Both need new rules, and one change of format should serve both.
+Every replica's loop hashed each request four times, looked its key up and stored it. A header committed to a round's changes and
+not to the state, so an empty replica replayed the whole history. Erasure and usage depended on the order of arrival, and had
+five known issues. All of that needs new rules, and one change of format should serve it.
 
-`H` is `hash_fields`. Integers in columns are big-endian, and bitmaps little-endian, as today. `n` is an
-entry's number of requests, from 1 to 1,024.
+## What it gains
 
-## Entries
+`python -m benchmarks.ledger`, with the four variants sharing one core, three times. Loop µs per request, without the key set's own work:
 
-| Tag | Fields, in order |
+| | Version 3 | Version 4 |
+| --- | --- | --- |
+| Signer, batches of 256 | 20.6, 19.0, 14.1 | 13.0, 13.0, 8.3 |
+| Archive, batches of 256 | 17.7, 16.9, 12.0 | 13.8, 13.6, 9.6 |
+| Signer, batches of 18 | 82, 89, 77 | 71, 79, 69 |
+| Archive, batches of 18 | 77, 85, 73 | 73, 79, 70 |
+
+An archive gains the single outcome leaf and the lookup, 3 to 4 µs. A signer also writes no row per key, which is another 2 to 4.
+About 1.1 ms per batch remains whatever its size, and at a signer 3 µs per request for the payloads' item hashes.
+
+BENCH
+
+## The new entries extend the old ones
+
+The first design had a `certify` that binds its own keys, and columns of bytes. I built neither. `Bind`, `Certify` and `EvictProven` are
+subclasses of `Accept`, `Settle` and `Evict`, so takeover, the feed, reads, erasure and the fault tests' checks have one code path.
+
+| Option | What it would save per replica | Why not |
+| --- | --- | --- |
+| A `certify` that binds | At most 0.1 ms per batch, which is a `Bind` of one request, and 64 of about 500 log bytes per request | Its payload mixes texts and outputs, which changes erasure, catch-up and reads. An invalid one needs a second entry. The key lookup could not simply precede the verdict. |
+| Keys as one string of bytes | 0.04 to 0.06 µs per request and column | An archive needs each key as an object anyway. |
+| Comparing a settlement's leaves as slices | Under 1%, in two paired runs | Built, and removed. |
+| Item hashes in a verifier process | Up to 3 µs per request at signers | It sends each payload to that process, which costs more than it saves for small batches. It needs no new rule. |
+| A `bind` of 1,024 requests | Three entries per largest batch | `Erase` would need wider bitmaps. Only a `certify` has 1,024. |
+
+Whether a settlement has one leaf follows from its round's header, not from the entry's type. A verifier thus has one rule, also for
+the round of the switch. A settlement that certifies nothing has no leaf, so it evicts nobody.
+
+`Accept` and `Settle` stay valid for 30 s after an upgrade. Otherwise the gateways would have to repeat what they had in flight. An
+`Accept` has no admitted positions, so the first void ends that period for it.
+
+Two things surprised me. msgspec does not omit an array-like struct's trailing defaults, so new fields in `Counters` changed the headers
+of version 1, which the stored fixture caught. And a repeated MessagePack key can hide a field of version 4 from us while an earlier
+release rejects the record, so a `settle` in any other than its shortest encoding is decoded again with the earlier types.
+
+## Signatures
+
+A signer's CPU ms for one batch of six workers and six committees of 33, with the draw's signature. Medians of 60, on three cores:
+
+| Check | CPU ms | [Exchanged aggregates](bugs/exchanged-aggregates-verify.md) |
+| --- | --- | --- |
+| Version 3: twelve signatures, checked as two sums | 8.4, 11.6, 12.0 | Accepted |
+| Random weights on the aggregates, as first designed | 9.2, 12.8, 13.5 | Rejected |
+| **The evidence holds only the two sums** | 7.6, 10.6, 11.0 | Impossible |
+
+The gateway spends 0.5 to 0.7 ms on the sums, and a certificate loses 480 bytes. An error no longer names its segment. My first
+measurement showed no gain, because blst checks the subgroup of the zero signature as slowly as any other's.
+
+The workers are 40% of the rest, and I found no format that removes their pairings cheaply:
+
+| Option | Estimated gain per batch, of about 55 ms | Why not |
+| --- | --- | --- |
+| Signers skip the workers' signatures | 22 ms | A hostile gateway could give an ID an only outcome that no client accepts. Archives would have to check before they serve. |
+| One sum for workers and committees | 6 ms | It would not prove that the workers signed before the draw. |
+| Ed25519 claims, under a key that the node's BLS key vouches for | 19 ms | It changes nodes, evictions and both verifiers, and adds 800 bytes to a certificate. |
+| Three signers verify and attest, and the entry carries that | 22 ms | The pairings no longer overlap the log write, and a failed signer costs a timeout. |
+
+So at a given rate, only fewer batches lower the operator's cost by much.
+
+## Voids
+
+A `bind` records for each request the last log position that its gateway knew at the admission. A `void`, or a change of the tenants,
+names keys. The ledger erases a request whose key or tenant was voided after its admission, in the round that binds it.
+
+The first design left such a request unbound, and had the sweep look for late writes. Binding and erasing it is simpler: the client gets 410
+as it did from a tombstone, no outcome depends on a void, the key set needs no list of candidates, and the text never reaches a replica's disk.
+Tenants appear as tags that are fresh in each entry, so a signer can link them only once the tenant is erased.
+
+The horizon is the position of the last dropped void, so it needs no old header. A flood of deletions advances it. The `bind` of an older
+admission is then invalid, and its clients retry; erasing those requests instead would let one tenant destroy another's IDs.
+
+A `DELETE` answers only once every gateway has the void's round or no lease. Without that wait, a gateway whose rounds are late would erase a
+request that was submitted after the response.
+
+## Shared rounds
+
+A log record says whether its write continues, and the logged entry keeps that, so the log hash covers it. Only etcd's members defer. Deriving
+it from the position would need no field, but the SQLite log would have had to skip positions, and lose its check for a missing row. A signer stops at a record of an
+older member, which lacks the field.
+
+SHARED
+
+## The settlement window
+
+The first design added five signers' time stamps to each `certify`, for an estimated 2.3 CPU ms per batch and a path from every gateway to the
+signers. Instead the entry names its draw's log position, which the ledger checks, and the log member bounds that position's age by its own
+monotonic clock. It learns ages from one linearizable read a second. The log is already trusted for everything but crashes. An audit cannot
+repeat this check, and a member that has just started invalidates the batches in flight.
+
+## What can go once gateways need not serve under version 3
+
+| Mechanism | Code |
 | --- | --- |
-| `bind` | `gateway`, `model_id`, `keys` (32n bytes), `commitments` (32n), `deadlines` (8n), `admitted` (8n), `billing`, `payload_hash`, `items_hash` |
-| `certify` | `gateway`, `evidence`, `randomness`, `stamps`, `keys`, `commitments`, `offered` (a bitmap of m leaves), `admitted` (8m), `billing`, `payload_hash`, `items_hash` |
-| `void` | `gateway`, `keys` (32 to 8,192 bytes) |
-| `evict_proven` | `public_key`, `execution`, `draw`, `signature`, `evidence`, `certified`, `outcome` (an `Inclusion`) |
+| Tombstones | `build_tombstones` and its branch in `Eraser`. `is_tombstone` stays for stored ones. |
+| The query for unbound keys | `archive/erasure/unbound_keys.py`; `FindUnboundKeys` and `UnboundKeys` in the replica's messages, the follower, the feed and the source connection; `find_unbound_keys`, `iterate_keys`, `_unconfirmed_keys` and `bind_bulk_item` |
+| The gateway's fence | `bind_erased_requests`, `has_erased_appends` and `extend_lease` in the binder and in `UnappendedRequests`; the wait for them in `Gateway._confirmed_round`; the sleep in `erase_tenant` |
+| The log's fence | `FENCE_KEY` and the loop in `_apply_once`; `tenants_change_count`; `changes_tenants` and its rate limit; the expiry of a write, unless leases still need it |
+| Usage witnesses | `ListErasedUsage`, `list_erased_rows`, `recover_erased_rows`, `_is_payload_missing` and the methods that they call. Stored `witnessed_totals` must still be read. |
+| Writers of the old entries | The branches on the version in `build_accept`, `Batch` and `OwnAnswers`, and `billing_month` in `encrypt_inputs` |
 
-They replace `accept`, `settle` and `evict`, which are invalid from version 4. `admitted` holds the log position
-that the gateway had verified when it admitted each request. `billing` is the encrypted tenants and sizes.
+## What remains
 
-The payload keeps its itemized format, so erasure keeps its code. That of a `certify` has n outputs and then the m
-offered texts. `decode_record` checks only `payload_hash`, in one call. `items_hash` becomes a check in the verifier
-process, and a wrong one makes the entry invalid. A column of item digests, which I first planned, would add 32
-bytes per request and save nothing.
-
-Before version 4, these records must count as `Malformed(SHA-256(record))`, as an older replica decodes them.
-`restrict_entry` rebuilds the record from the entry alone, so it needs the payload as well. Only the canonical
-encoding decodes.
-
-The public log replaces the columns and `billing` by `H("requests", keys, commitments, deadlines or offered,
-admitted, billing, items_hash)`.
-
-### Validity
-
-| Entry | Beyond today's conditions |
-| --- | --- |
-| `bind`, `certify` | The policy lists `gateway`. Each `admitted` lies between the horizon and the entry's position. `items_hash` matches. |
-| `certify` | Each aggregate verifies alone, by [random weights](bugs/exchanged-aggregates-verify.md). `stamps` is valid. |
-| `void` | The policy lists `gateway`, which has fewer than 65,536 unexpired voids. |
-| `evict_proven` | `outcome` is signed by the beacon and proves the leaf of `evidence`, which contradicts `execution`. |
-
-The *horizon* is the position of the newest checkpoint that is at least `2 * MAX_DEADLINE_MS` old. Voids before it expire.
-
-An eviction carries its proof, so no rule reads an old `Settle`. The alternative, an age limit, would put the roots of
-every recent settlement into each checkpoint: 5 MB for 10 minutes at 200 batches a second.
-
-`stamps` closes the [settlement window](bugs/settlement-window-in-log-time.md). It is a threshold of signers' Ed25519
-signatures of `H("stamp", network_id, evidence_hash, time_ms)`, each with a `time_ms` within the commit's window. A
-signer returns one for each announcement. The archived prototype waits for later clock readings instead, and adds
-155 ms to the median. The stamps' round trip overlaps the pairings, which already start at the announcement. They cost
-about 2.3 CPU ms per batch over five signers, and every gateway then needs a path to the signers. An announcement
-holds only the evidence and the randomness, so it stays below 32 KiB.
-
-### Effect
-
-1. The *candidates* are all requests of a `bind`, or the offered leaves of a `certify`, less each whose key has a void
-   after its `admitted` position.
-2. In index order, each candidate's key is inserted into the key set with this entry's position, if it is absent.
-   Those are the *bound* requests.
-3. The bound requests of a `bind` are pending.
-4. A leaf of a `certify` is *certified* if it has just been bound, or if its key is pending with the same commitment
-   and model. Of repeated leaves, only the first that qualifies is.
-
-A `certify` has no deadlines. An invalid one binds nothing, and its gateway then appends a `bind`, which gives the
-refusal if it comes to that. A gateway must not answer 429 once either entry may be in the log.
-
-The loop needs no dictionary of pending keys. For keys that were present, the key set returns runs of equal binding
-positions. The loop finds a run's first key in that open `bind`'s column, and compares the slices. It goes key by key
-only if they differ. An open `bind` must still [drop its finished requests](ledger-loop.md#an-open-accept-as-columns).
-
-## The outcome leaf
-
-Each valid `certify` adds one leaf to `outcomes_root`, even if it certifies nothing:
-
-    H("settled", evidence_hash, certified)
-
-`certified` is the shortest bitmap of the certified leaves. A certificate gains that field. A verifier checks the bit at
-`leaf_index`, and already proves the key and commitment at that index under root 0, which `evidence_hash` covers.
-Refusals keep their leaves and their order.
-
-The effects of a round list, for each valid `bind` and `certify`, its position and the bitmap of its bound requests.
-Then come the outcome runs, with 16-bit indices, and the closed positions. A request that its `certify` bound has that
-entry as its accept position.
-
-## Rounds
-
-A log record gains `ends_write`. With etcd that is a position divisible by 100, and SQLite needs a column. A logged
-entry gains the extension field `is_deferred`, its negation, so the log hash covers it and an audit can repeat the cuts.
-A requested round is cut only after an entry that is not deferred, or at 64 entries. Members may then merge the
-appends of several gateways.
+- The ledger takes batches of 1,024, but a node's task still has at most 256 requests.
+- Members do not merge the writes of several gateways.
+- An archive still writes a row per key on its loop, because its reads are synchronous.
+- A report during a long scan still omits unpublished usage.
 
 ## The key set
 
@@ -159,9 +184,8 @@ signature. It then fetches the sections, and what they name by hash: the open `b
 records' values, the draw headers, the epoch records that those pin, and the shards. It needs the 64 signatures before the
 checkpoint too, which verify by themselves. It replays from there, and signs or answers nothing earlier.
 
-## Order of work
+## Tests
 
-1. The workers, filled from today's `Accept` entries and compared with the `outcomes` table in the simulator, with a crash at every step. This needs no new rules.
-2. The entries, the leaf and both verifiers. `experiments/ledger_oracle.py` becomes the oracle: the same traffic must give each key the same outcome under both versions.
-3. Shared rounds, and then stamps.
-4. Checkpoints, and last the dropping of rounds.
+`tests/ledger/test_unique_outcomes.py` applies the same seeded traffic under version 3, version 4 and an upgrade, with a restart after every step, and
+through replicas that install and replay at random. Each key's outcome, and each stored text and output, must equal those of a model without any index.
+`python -m tests.simulation --rules-4` starts even seeds under version 4, and upgrades odd ones under load.

@@ -1,4 +1,4 @@
-# Open: evidence with two exchanged aggregates is certified
+# Evidence with two exchanged aggregates is certified (fixed from rules version 4)
 
 **Found by** the [journal](../aggregation.md), which admitted it.
 
@@ -22,7 +22,7 @@ shared core:
 30,000 requests a minute are about 27 batches a second, so the weights would cost each signer 2 to 3% of a core. That is
 computed, and not measured under load. The cost is no obstacle.
 
-**Why it is open.** Compatibility is. Every header carries its rules version, and a client of 0.3.0 accepts none above 3. Against
+**Why version 3 keeps it.** Compatibility is the obstacle. Every header carries its rules version, and a client of 0.3.0 accepts none above 3. Against
 a local network with the patch, its `venire infer` failed with ``Expected `int` <= 3``. The rule cannot come without a
 version either:
 
@@ -34,6 +34,9 @@ version either:
 
 The rule belongs in the next version that clients must upgrade for anyway.
 
-**Test.** `tests/protocol/test_bls.py::test_exchanged_signatures_are_rejected`, expected to fail.
+**Fix.** The evidence of [rules version 4](../rules-version-4.md#signatures) holds only the sum, which is cheaper than either check.
+
+**Test.** `tests/protocol/test_bls.py::test_exchanged_signatures_are_rejected`, expected to fail, and for version 4
+`test_certify_has_no_aggregates_that_could_be_exchanged`.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# The settlement window has no bound in real time (open)
+# The settlement window has no bound in real time (fixed from rules version 4)
 
 **Found by** the project's own security analysis.
 
@@ -36,7 +36,7 @@ and 200 requests for each of three seeds:
 | A `Settle` after three signers were down for 60 s | Certified | Dropped |
 | A timely `Settle`, 30 ms before that outage | Certified | Dropped |
 
-**Why it is open.** The rule closes the window, but it adds about 155 ms to the median answer, which takes 110 ms on 4,000 nodes,
+**Why that was not kept.** The rule closes the window, but it adds about 155 ms to the median answer, which takes 110 ms on 4,000 nodes,
 and an outage discards timely settlements, whose batches must run again. Signers that append a reading after each
 `Settle` would wait less, for five more entries and one more round per batch. The other rule, a threshold of signers'
 timestamps over the evidence inside the `Settle`, adds a round trip and a field instead. Neither variant was built.
@@ -44,6 +44,9 @@ timestamps over the evidence inside the `Settle`, adds a round trip and a field 
 Any of them needs version 4 in every header, which clients of 0.3.0 reject: against a local network with the patch, their
 `venire infer` failed with ``Expected `int` <= 3``.
 
-**Test.** `test_settlement_is_invalid_a_minute_after_its_commit` in `tests/signer/test_clocks.py`, which
+**Fix.** The table's third row was nearly right. In [rules version 4](../rules-version-4.md#the-settlement-window) the entry names its draw's position, which the
+ledger validates, so the member needs only that position's age. `test_certify_is_invalid_a_minute_after_its_commit` covers it.
+
+**Test of version 3.** `test_settlement_is_invalid_a_minute_after_its_commit` in `tests/signer/test_clocks.py`, which
 is expected to fail. It asserts the entry's verdict. Under the prototype's rule it would have to assert the request's outcome, and
 under timestamps it would have to delay the votes, since a late copy of timely evidence is harmless.
