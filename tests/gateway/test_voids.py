@@ -12,6 +12,7 @@ from tests.simulation.storage import LogConnection
 from venire.feed.errors import OverloadedError, UnknownRequestError
 from venire.feed.messages import LookUpKeys
 from venire.log.interface import LogUnavailableError
+from venire.protocol import limits
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import Accept, decode_record
 from venire.protocol.requests import compute_request_key
@@ -148,3 +149,20 @@ def test_voids_count_against_the_limit_of_reads(network):
     cluster, _ = network
     store_tenant(cluster, requests_per_minute=1)
     assert delete_requests(cluster, range(15)) == {UnknownRequestError: 10, OverloadedError: 5}
+
+
+@pytest.mark.parametrize("holder", ["gateway-0", "gateway-2"])
+def test_flood_of_deletions_costs_a_waiting_request_a_retry_and_not_its_id(
+    network, monkeypatch, holder
+):
+    cluster, clients = network
+    monkeypatch.setattr(limits, "MAX_VOIDED_KEY_COUNT", 2)
+    unblock_tasks = block_tasks(cluster)
+    call = start_call(cluster, ["id"], gateway=holder, deadline_ms=60_000)
+    cluster.loop.run_for(0.1)
+    assert delete_requests(cluster, range(3)) == {UnknownRequestError: 3}
+    unblock_tasks()
+    start_time_s = cluster.loop.now_s
+    assert count_statuses(cluster, call) == {503: 1}
+    assert cluster.loop.now_s - start_time_s < 5
+    assert call_gateway(clients, cluster.machines[holder], "id", "text").reply.status == "certified"
