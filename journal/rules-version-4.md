@@ -23,7 +23,7 @@ five known issues. All of that needs new rules, and one change of format should 
 An archive gains the single outcome leaf and the lookup, 3 to 4 µs. A signer also writes no row per key, which is another 2 to 4.
 About 1.1 ms per batch remains whatever its size, and at a signer 3 µs per request for the payloads' item hashes.
 
-BENCH
+The whole network has not been compared on a quiet machine.
 
 ## The new entries extend the old ones
 
@@ -93,7 +93,7 @@ A log record says whether its write continues, and the logged entry keeps that, 
 it from the position would need no field, but the SQLite log would have had to skip positions, and lose its check for a missing row. A signer stops at a record of an
 older member, which lacks the field.
 
-SHARED
+`python -m experiments.shared_rounds` counts the saved rounds of an exported log: 4 of 162 with one gateway at 12 batches a second.
 
 ## The settlement window
 
@@ -188,4 +188,5 @@ checkpoint too, which verify by themselves. It replays from there, and signs or 
 
 `tests/ledger/test_unique_outcomes.py` applies the same seeded traffic under version 3, version 4 and an upgrade, with a restart after every step, and
 through replicas that install and replay at random. Each key's outcome, and each stored text and output, must equal those of a model without any index.
-`python -m tests.simulation --rules-4` starts even seeds under version 4, and upgrades odd ones under load.
+`python -m tests.simulation --rules-4` starts even seeds under version 4, and upgrades odd ones under load. Seeds 0 to 241 passed, from 42 on with the key set,
+and so did the fault scenarios `random-faults`, `gateway-steps` and `outages` with real processes, once each on 40 to 60 nodes.
