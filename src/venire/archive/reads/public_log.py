@@ -45,6 +45,11 @@ class PublicLog:
         try:
             await self._follower.wait_for_barrier()
         except UnavailableError:
+            # Only in an outage is a stale head the best that a caller can get.
+            if self._follower.is_beacon_advancing():
+                raise UnavailableError(
+                    "this gateway is catching up or cannot reach the log; use another, or retry"
+                ) from None
             is_current = False
         header = self._follower.signed_header
         return LogHead(
