@@ -51,8 +51,11 @@ A gateway falls back to another archive only under version 4. An empty archive d
 The profile showed 7,980 runs of outcomes for 8,000 answers. The requests of a call share a deadline, and the scheduler broke ties by request key, which shuffled each batch against its `Accept`. All the
 work that the ledger does per run was thus done per request, in signers too. The ledger's own benchmark builds its batches in order, and could not show it.
 
+A profile of an archive on 36 machines, before that change and at 63 µs per answer, confirmed it. It also showed takeover at 10%: behind a backlog, each heartbeat computed the timeouts of up to 1,024 entries.
+An entry now keeps the earliest time at which it can time out. I did not measure that gain.
+
 What remains is flat. The largest parts are the RocksDB write with its row per key (14%), the feed (10%) and the lookups of submitted keys (4%); most of the rest is per round.
-At 40 µs one loop of this machine carries 1,500,000 answers a minute with no margin. That is an extrapolation: the ceiling was not measured on separate machines.
+At 40 µs one loop of this machine carries 1,500,000 answers a minute with no margin. That is an extrapolation: the ceiling was not measured again on separate machines.
 
 ## Lookups
 

@@ -54,6 +54,8 @@ class _OpenAccept:
     keys_by_deadline: list[bytes]
     assignment_time_ms: int
     is_abandoned: bool = False  # By its origin.
+    # The owner does not time out until then. Progress and outcomes can only postpone that.
+    min_timeout_time_ms: float = 0
 
 
 class _Progress:
@@ -140,11 +142,11 @@ class Takeover:
             _MAX_PROGRESS_TIMEOUT_MS if is_congested else max(min_wait_ms, _REPORT_DELAY_MS)
         )
         adopted: list[AdoptedRequest] = []
-        pending_keys = self._ledger.requests.pending.keys()
+        open_accepts = self._ledger.requests.open_accepts
         payload_gaps = self._ledger.tables.payload_gaps
         for _ in range(min(len(self._rotation), _MAX_INSPECTIONS_PER_CALL)):
             accept = self._rotation.popleft()
-            if not pending_keys.isdisjoint(accept.request_keys):
+            if accept.position in open_accepts:
                 self._advance_owner(accept, serving_reports, served_model_ids, min_wait_ms)
                 # A payload that a peer omitted is fetched from another.
                 if not self._must_adopt(accept) or payload_gaps.get(accept.position):
@@ -212,6 +214,7 @@ class Takeover:
             if name == self._name or serving_reports.get(name)
         )
         accept.owner, accept.assignment_time_ms = next(candidates, self._name), time_ms
+        accept.min_timeout_time_ms = 0
 
     def _must_adopt(self, accept: _OpenAccept) -> bool:
         """The gateway already executes its own entries, unless it has lost their requests."""
@@ -221,17 +224,23 @@ class Takeover:
     def _has_timed_out(self, accept: _OpenAccept) -> bool:
         if accept.is_abandoned and accept.owner == accept.origin:
             return True
-        time_ms, assignment_time_ms = self._header.time_ms, accept.assignment_time_ms
-        if time_ms - assignment_time_ms <= _MIN_PROGRESS_TIMEOUT_MS:
-            return False
-        deadline_ms = self._find_earliest_deadline(accept)
-        if time_ms - assignment_time_ms > _MAX_OWNERSHIP_SHARE * (deadline_ms - assignment_time_ms):
-            return True
+        if self._header.time_ms > accept.min_timeout_time_ms:
+            accept.min_timeout_time_ms = self._compute_timeout_time_ms(accept)
+        return self._header.time_ms > accept.min_timeout_time_ms
+
+    def _compute_timeout_time_ms(self, accept: _OpenAccept) -> float:
+        assignment_time_ms, deadline_ms = (
+            accept.assignment_time_ms,
+            self._find_earliest_deadline(accept),
+        )
+        ownership_ms = max(
+            _MAX_OWNERSHIP_SHARE * (deadline_ms - assignment_time_ms), _MIN_PROGRESS_TIMEOUT_MS
+        )
         progress_time_ms = self._progress[accept.origin, accept.owner].get_time_ms(accept.position)
         start_time_ms = max(progress_time_ms, assignment_time_ms)
         timeout_ms = _PROGRESS_TIMEOUT_SHARE * (deadline_ms - start_time_ms)
         timeout_ms = min(max(timeout_ms, _MIN_PROGRESS_TIMEOUT_MS), _MAX_PROGRESS_TIMEOUT_MS)
-        return time_ms - start_time_ms > timeout_ms
+        return min(assignment_time_ms + ownership_ms, start_time_ms + timeout_ms)
 
     def _find_earliest_deadline(self, accept: _OpenAccept) -> int:
         """Return that of the pending requests, of which `accept` must have one."""
