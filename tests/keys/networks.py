@@ -23,10 +23,15 @@ class Network:
         return operation
 
     def certify_requests(self, request_ids, gateway_name="gateway-1"):
-        machine = self.machines[gateway_name]
-        operations = [self.clients.start_operation(machine, item, "text") for item in request_ids]
-        self.clients.wait_for_results(operations)
-        assert {operation.get_status() for operation in operations} == {"certified"}
+        """Like a client, it retries a 503, which a gateway sends while its nodes reconnect."""
+        machine, deadline_s = self.machines[gateway_name], self.loop.now_s + 10
+        while request_ids:
+            assert self.loop.now_s < deadline_s, self.loop.errors
+            calls = [self.clients.start_operation(machine, item, "text") for item in request_ids]
+            self.clients.wait_for_results(calls)
+            assert {call.get_status() for call in calls} <= {"certified", "UnavailableError"}
+            if request_ids := [call.request_id for call in calls if call.error]:
+                self.loop.run_for(0.2)
 
     def append_rounds(self, round_count):
         last_round = self.cluster.read_signed_round("gateway-1") + round_count

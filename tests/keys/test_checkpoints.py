@@ -341,3 +341,19 @@ def test_archive_restarts_at_the_round_of_its_checkpoint(history, monkeypatch):
     )
     history.restart_machine("gateway-0")
     history.assert_guarantees()
+
+
+def test_signer_counts_toward_trimming_once_every_remaining_archive_holds_its_omitted_rounds(
+    history,
+):
+    cluster, policy = history.cluster, history.cluster.keys.genesis.policy
+    history.machines["gateway-2"].process.crash()
+    history.replace_disk("signer-0")
+    history.loop.run_for(5)
+    assert not history.read_history_start("signer-0").is_replicated
+    policy = replace(policy, sequence=1, gateways=policy.gateways[:2])
+    cluster.log.append_record(encode_record(cluster.keys.sign_policy(policy)))
+    history.wait_until(lambda: history.read_history_start("signer-0").is_replicated)
+    history.append_rounds(160)
+    history.loop.run_for(3)
+    assert history.read_history_start("signer-1").round == 0

@@ -20,7 +20,7 @@ from venire.feed.lease import LEASE_WAIT_S, Lease
 from venire.feed.messages import LightHeartbeat
 from venire.feed.upgrades import OLD_PEER_DETAIL, has_old_rules
 from venire.ledger.freshness import ReadingBaseline
-from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, SIGNATURE_LAG_ROUND_COUNT
+from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import TENANTS_RECORD_KEY, Outcome, PendingRequest, SharedRecord
 from venire.log.interface import LogRecord
@@ -50,6 +50,8 @@ from venire.replica.replica import Replica
 logger = logging.getLogger(__name__)
 
 _MAX_BUFFERED_RECORD_COUNT: Final = 4 * MAX_ROUND_ENTRY_COUNT
+# Two seconds at the highest rate of rounds. A catch-up cannot stay much closer to the beacon.
+_MAX_BACKFILL_LAG_ROUND_COUNT: Final = 1024
 _BARRIER_TIMEOUT_S: Final = 3.0
 # Each barrier costs the network a round, so concurrent readers share one. The gap after a
 # barrier equals its duration, up to this limit, so barriers become rarer under load.
@@ -306,7 +308,7 @@ class Follower(Replica):
         def is_complete(header: Header) -> bool:
             # At the next start, a key set that is ahead of the store would be discarded.
             return (
-                header.round + SIGNATURE_LAG_ROUND_COUNT >= self.signed_header.round
+                header.round + _MAX_BACKFILL_LAG_ROUND_COUNT >= self.signed_header.round
                 and header.log_position >= self.key_set.saved_position
             )
 

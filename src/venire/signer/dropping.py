@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Final
 
 from msgspec.structs import replace
@@ -23,42 +23,43 @@ def has_enough_archives(policy: Policy) -> bool:
     return len(policy.list_ledger_gateways()) >= _MIN_ARCHIVE_COUNT
 
 
-def compute_archived_position(
-    policies: Iterable[Policy], durable_positions: Mapping[str, int]
-) -> int:
-    """Return the position that every archive of each of `policies` holds, or 0 if they are few."""
-    return min(
-        durable_positions.get(spec.name, 0) if has_enough_archives(policy) else 0
-        for policy in policies
-        for spec in policy.list_ledger_gateways()
-    )
-
-
 async def drop_archived_rounds(replica: Replica) -> None:
     ledger = replica.ledger
     _delete_rounds(replica)  # A crash may have followed the write of `history_start`.
     while True:
         await asyncio.sleep(_CHECK_INTERVAL_S)
         peers = replica.peers.get_live_peers()
-        position = compute_archived_position(
-            (ledger.membership.epoch.policy, ledger.membership.get_latest_policy()),
-            {name: status.durable_position for name, (_, status) in peers.items()},
-        )
-        # A restart fills the key set from the rounds after its durable position.
-        position = min(position, replica.key_set.progress.durable_position)
-        if (start := _select_start(ledger, position)) != ledger.history_start:
+        positions = {name: status.durable_position for name, (_, status) in peers.items()}
+        start = _select_start(ledger, positions, replica.key_set.progress.durable_position)
+        if start != ledger.history_start:
             ledger.set_history_start(start)
             _delete_rounds(replica)
             logger.info("dropped the rounds that the archives hold", extra={"round": start.round})
 
 
-def _select_start(ledger: Ledger, archived_position: int) -> HistoryStart:
-    start = ledger.history_start
+def _select_start(
+    ledger: Ledger, durable_positions: Mapping[str, int], key_position: int
+) -> HistoryStart:
+    """A restart fills the key set from the rounds after its durable `key_position`."""
+    start, policies = (
+        ledger.history_start,
+        (ledger.membership.epoch.policy, ledger.membership.get_latest_policy()),
+    )
+    archived_position = min(
+        durable_positions.get(spec.name, 0)
+        for policy in policies
+        for spec in policy.list_ledger_gateways()
+    )
     if archived_position < start.log_position:
         return start
     number = ledger.checkpoints.find_expiring_round()
-    if number > start.round and ledger.checkpoints.rows[number].log_position <= archived_position:
+    if (
+        number > start.round
+        and all(map(has_enough_archives, policies))
+        and ledger.checkpoints.rows[number].log_position <= min(archived_position, key_position)
+    ):
         return ledger.checkpoints.build_history_start(number, is_replicated=True)
+    # Even with few archives, or the signer would never count toward trimming the log.
     return replace(start, is_replicated=True)
 
 
