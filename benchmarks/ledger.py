@@ -32,7 +32,7 @@ BATCH_INTERVAL_MS = 20
 TEXT_SIZE_BYTES, OUTPUT_SIZE_BYTES = 190, 125
 
 
-def generate_batch(log, batch_size):
+def generate_batch(log, batch_size, is_shuffled):
     random, batch_index = log.keys.random, log.ledger.counters.commit_count
 
     def generate_values(count, size_bytes=32):
@@ -76,6 +76,11 @@ def generate_batch(log, batch_size):
         time_ms += 6 * BATCH_INTERVAL_MS
         tick = log.keys.sign_tick(batch_index % 5, round_number=batch_index, time_ms=time_ms)
         yield entries.encode_record(tick)
+    if is_shuffled:
+        order = random.sample(range(batch_size), batch_size)
+        leaves.update(
+            {name: tuple(map(values.__getitem__, order)) for name, values in leaves.items()}
+        )
     yield build_record(settle_type, OUTPUT_SIZE_BYTES, evidence=evidence, randomness=bytes(48))
 
 
@@ -88,12 +93,12 @@ def open_log(directory, rules_version, role):
         yield log
 
 
-def time_batches(label, log, *, batch_count, batch_size, role):
+def time_batches(label, log, *, batch_count, batch_size, role, is_shuffled):
     ledger, loop_cpu_s, slowest_s = log.ledger, 0.0, 0.0
     request_count, first_count = batch_count * batch_size, ledger.counters.certified_count
     start_background_s = time.process_time() - time.thread_time()
     for _ in range(batch_count):
-        batch = list(generate_batch(log, batch_size))
+        batch = list(generate_batch(log, batch_size, is_shuffled))
         start_s, start_cpu_s = time.monotonic(), time.thread_time()
         for record in batch:
             entry, payload = entries.decode_record(record, is_known_valid=role == "archive")
@@ -119,17 +124,18 @@ def time_batches(label, log, *, batch_count, batch_size, role):
 @click.option("--stored", "stored_count", default=0)
 @click.option("--rules-version", default=RULES_VERSION)
 @click.option("--role", type=click.Choice(["archive", "signer"]), default="archive")
-def main(directory, batch_count, batch_size, stored_count, rules_version, role):
+@click.option("--shuffle", "is_shuffled", is_flag=True, help="Settle in another order than bound.")
+def main(directory, stored_count, rules_version, **options):
     tune_garbage_collector()
-    sizes = {"batch_count": batch_count, "batch_size": batch_size, "role": role}
+    role = options["role"]
     with open_log(directory, rules_version, role) as log:
-        time_batches("empty", log, **sizes)
+        time_batches("empty", log, **options)
         while log.ledger.counters.certified_count < stored_count:
-            time_batches("filling", log, **sizes)
+            time_batches("filling", log, **options)
         for _ in range(3 if stored_count else 0):
-            time_batches("full", log, **sizes)
+            time_batches("full", log, **options)
             with open_log(directory, rules_version, role) as empty_log:
-                time_batches("empty", empty_log, **sizes)
+                time_batches("empty", empty_log, **options)
 
 
 if __name__ == "__main__":

@@ -23,6 +23,10 @@ five known issues. All of that needs new rules, and one change of format should 
 An archive gains the single outcome leaf and the lookup, 3 to 4 µs. A signer also writes no row per key, which is another 2 to 4.
 About 1.1 ms per batch remains whatever its size, and at a signer 3 µs per request for the payloads' item hashes.
 
+A batch in another order than its `bind` has a run per request. A profile on 36 machines showed each run reading a row, which was 7 to 9% of
+the loops. With `--shuffle`, reading it once per entry took a signer from 29.0 to 30.2 µs down to 25.4 to 27.4, and an archive from 30.2 to 32.2 down to 25.5 to 28.0.
+That is still twice the ordered cost, so gateways keep the order of admission.
+
 The whole network has not been compared on a quiet machine.
 
 ## The new entries extend the old ones

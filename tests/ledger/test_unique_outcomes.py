@@ -1,5 +1,6 @@
 """Each key gets the one outcome of a simple model, whatever the rules, restarts and catch-ups."""
 
+from collections import Counter
 from functools import partial
 from random import Random
 
@@ -101,6 +102,9 @@ def assert_payloads_match(ledger, writer, model):
 def test_every_key_has_the_outcome_of_the_model(seed, upgrade_step, is_restarted):
     log, writer, model = run_traffic(seed, upgrade_step=upgrade_step, is_restarted=is_restarted)
     assert_states_match(log.ledger, writer, model)
+    pending_keys = model.bindings.keys() - model.outcomes.keys()
+    expected_counts = Counter(model.bindings[key].model_id for key in pending_keys)
+    assert dict(log.ledger.requests.count_pending_by_model()) == dict(expected_counts)
     assert_payloads_match(log.ledger, writer, model)
     assert log.ledger.counters.certified_count > 0 < log.ledger.counters.refused_count
 

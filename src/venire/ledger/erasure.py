@@ -84,10 +84,11 @@ class Erasures:
         """Return, by position, the items in use of the round that has just been applied."""
         masks = {change.position: 0 for change in payload_changes}
         masks |= {binding.position: binding.bound_mask for binding in bindings}
+        get_dropped_mask = cache(self.get_dropped_mask)  # A batch may have a run per request.
         for position, index, settle_position, leaf_index, request_count in runs:
             if settle_position:
                 # The round's own erasures are applied afterward.
-                erased_mask = 0 if position in masks else self.get_dropped_mask(position) >> index
+                erased_mask = 0 if position in masks else get_dropped_mask(position) >> index
                 masks[settle_position] |= ((1 << request_count) - 1 & ~erased_mask) << leaf_index
         return masks
 
@@ -151,9 +152,10 @@ class Erasures:
         for binding in effects.bindings:
             if pruned_position < binding.position == position:
                 return binding.bound_mask
+        get_dropped_mask = cache(self.get_dropped_mask)
         for run in effects.outcome_runs:
             if run.settle_position == position and run.accept_position > pruned_position:
-                erased_mask = self.get_dropped_mask(run.accept_position) >> run.accept_index
+                erased_mask = get_dropped_mask(run.accept_position) >> run.accept_index
                 used_mask |= ((1 << run.request_count) - 1 & ~erased_mask) << run.leaf_index
         return used_mask
 

@@ -3,7 +3,7 @@
 import heapq
 from collections import Counter, OrderedDict
 from collections.abc import Iterable, Mapping
-from itertools import count
+from itertools import chain, count
 
 from venire.ledger.outcomes import FinishedRun, OutcomeIndex, RoundOutcomes
 from venire.ledger.pending import OpenAccept
@@ -36,6 +36,7 @@ class RequestRegistry:
         # By log position, in ascending order. Read-only for callers.
         self.open_accepts: OrderedDict[int, OpenAccept] = OrderedDict()
         self.gateway_pending_counts: Counter[str] = Counter()
+        self._model_pending_counts: Counter[bytes] = Counter()
         self.open_round(rules_version)
         self.reload_pending([int.from_bytes(key) for key, _ in tables.open_accepts.scan()])
 
@@ -46,6 +47,7 @@ class RequestRegistry:
             self._accepts_by_key,
             self.open_accepts,
             self.gateway_pending_counts,
+            self._model_pending_counts,
             self._deadlines,
         ):
             collection.clear()
@@ -106,12 +108,17 @@ class RequestRegistry:
 
     def _write_version_4_rows(self, round_number: int) -> None:
         new_positions = {binding.position for binding in self.bindings}
-        positions, start_position = set(), self._tables.get_version_4_state().start_position
-        for run, keys, _ in self._round_outcomes.runs:
-            positions.add(run.accept_position)
+        runs, start_position = (
+            self._round_outcomes.runs,
+            self._tables.get_version_4_state().start_position,
+        )
+        positions = {finished.run.accept_position for finished in runs}
+        keys: Iterable[bytes] = self.finished_keys
+        if not self._has_outcome_index:
             # Erasure and `reload_pending` find the outcomes of an earlier `Accept` by these rows.
-            if self._has_outcome_index or run.accept_position <= start_position:
-                self._outcomes.put_many(keys, round_number)
+            earlier_runs = (item for item in runs if item.run.accept_position <= start_position)
+            keys = chain.from_iterable(finished.request_keys for finished in earlier_runs)
+        self._outcomes.put_many(keys, round_number)
         for position in positions:
             if position <= start_position:
                 continue
@@ -154,10 +161,7 @@ class RequestRegistry:
         return next(iter(self.open_accepts), None)
 
     def count_pending_by_model(self) -> Counter[bytes]:
-        counts: Counter[bytes] = Counter()
-        for accept in self.open_accepts.values():
-            counts[accept.model_id] += len(accept.pending_indices)
-        return counts
+        return self._model_pending_counts.copy()
 
     def bind_requests(
         self,
@@ -216,6 +220,7 @@ class RequestRegistry:
         self._accepts_by_key.update(dict.fromkeys(indices, accept))
         heapq.heappush(self._deadlines, (accept.min_deadline_ms, position))
         self.gateway_pending_counts[entry.gateway] += len(indices)
+        self._model_pending_counts[entry.model_id] += len(indices)
         return accept
 
     def certify_requests(self, entry: Settle, *, position: int) -> None:
@@ -252,10 +257,13 @@ class RequestRegistry:
         for key in keys:
             del accepts_by_key[key]
         self.gateway_pending_counts[accept.gateway] -= len(keys)
+        self._model_pending_counts[accept.model_id] -= len(keys)
         if len(keys) < len(accept.pending_indices):
             accept.remove_requests(keys, first_index=finished.run.accept_index)
         else:
             del self.open_accepts[position]
+            if not self._model_pending_counts[accept.model_id]:
+                del self._model_pending_counts[accept.model_id]  # An entry may name any model.
             self._delete_rows(position)
             self._closed_accepts.append(position)
         self.finished_keys |= dict.fromkeys(keys)
