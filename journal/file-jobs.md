@@ -47,6 +47,20 @@ on one core before anything is submitted, so that a bad line costs nothing. That
 
 For 5.7 million distinct IDs, filling the index takes 113 CPU s, and matching them on resumption another 152 s, in 102 MB.
 
+### The input in the workers
+
+The check's profile is flat, at 25 µs a record and 42 with IDs of its own, so the workers now take it in blocks. Only a CSV file is still parsed by the parent, since a quoted cell can span lines. The stages share
+their workers, and an error travels as a value, so that the first one in the file is reported.
+
+| 400,000 records on 8 AMD EPYC cores, alternated; a second | One core checks | The workers check |
+| --- | --- | --- |
+| Whole job, answers of rules version 3 | 11,696, 13,704, 15,070 | 16,765, 17,706, 17,685 |
+| The same of version 4 | 13,037, 13,614, 15,845 | 16,650, 18,655, 18,100 |
+| Resumption of the finished job, version 3 | 12,191, 12,543, 13,009 | 13,943, 14,551, 14,438 |
+
+That is still short of 20,000. A record takes 0.29 to 0.32 CPU ms, of which `verify` alone takes 0.19, and memory allows 6 workers. One pairing equation for a batch's four would save an estimated tenth.
+A smaller Zstandard window saves no time and nearly doubles the output.
+
 ## Verification
 
 The parent only splits lines, and workers verify blocks of 2,000. On 60,000 answers of 400 nodes and two cores, it took 14.8 and 9.7 s, alternated with 19.0 and 20.9 s for 0.4.0: 0.31 CPU ms an answer.

@@ -79,9 +79,17 @@ In 40 seeds of 30 s with crashes, pauses, partitions and log faults on 5 gateway
 - A crash costs every tenant a tenth of a minute's requests. After a crash of all gateways, every bucket is as empty as the emptiest was.
 - During a rolling upgrade from 0.4.0, the gateways of each release apply the limit separately.
 
-## Open: a burst below the limit after a stall
+## A burst below the limit after a stall
 
 At a load average of 90, `test_rate_limit_holds_across_gateways` once admitted 7 of 15 requests. My first guess was that gateways reject for each other's outdated
 claims. The simulator did not show that in 220 seeds, and rejecting only for spent tokens lowered a flood's share from 158 to 157 without curing anything. With gateways that pause
-for up to 0.4 s, 1 of 90 seeds admits 13. The paused gateway misses a record, estimates the bucket as too empty, and gets no snapshot in time. Whether the real failure had
-that cause is not known. A gateway should apply the records from each round's entries instead of polling the latest ones.
+for up to 0.4 s, 1 of 90 seeds admitted 13. The paused gateway polled the latest records, missed one, estimated the bucket as too empty, and got no snapshot in time.
+
+The archive now sends the rows that each round wrote, and the gateway applies them round by round. All of 80 seeds admit 15, against 39 of 40 just before. Whether the real failure had that cause is not known.
+Sending every gateway's entries beside the latest rows was the alternative. But a view built from entries cannot notice that a source has left some out, and would then miss a hold.
+
+My first version evaluated each round at that round's time, so that a replaced hold would not expire during the replay. That let a flood exceed the limit by 1.5 tokens: a debt is capped at a minute from
+the present, and an earlier present forgives the difference. The same fault already existed for a restarted gateway, whose estimate of log time can lag by seconds. It forgave 1.8 tokens in 1 of 24 seeds of the
+fault test. The cap now counts from the latest record's time.
+
+Another of those seeds used only 70 of 120 tokens, because the holds of several failed gateways counted as spent. That is the design, so the test's lower bound now allows for them.

@@ -1,0 +1,52 @@
+# A cheap 429
+
+## Problem
+
+At 11,000 requests a second on a network that certifies about 750, goodput fell to a fifth of that. The frontends took over 2 of the network's 5 cores. A 429 cost them nearly as much as an
+answer, and the main process and the archive a lookup. It also took seconds, so an open-loop client opened a connection for nearly every request, which cost as much again.
+
+## Who decides
+
+| Option | Verdict |
+| --- | --- |
+| The main process pushes the set of full flows | On paper. Whenever a flow has room for a moment, the whole flood passes for a round trip, and that is longest when it hurts most. |
+| A pause of the flow after each 429 | On paper. The same, and one 429 would reject retries of bound IDs. |
+| Credits from the scheduler | On paper. It must divide them among frontends whose shares of the load change by the second, and it would not cover rate limits. |
+| **Each frontend earns credit from its own results** | Chosen. It needs no message and no knowledge of the queue. |
+
+A flow is throttled once the main process has rejected 100 of its calls, and more than 50 a second. It may then forward 1.1 calls for each that ends without a 429, and 50 a second. So a tenth of what
+passes is still rejected, which tells the scheduler that the overload lasts. Below that threshold nothing changes. Above it, a retry of a bound ID can get 429, because only the archive knows it from a new ID.
+
+## Where
+
+A 429 from a handler still costs a task, a request, a response and the connection budget. aiohttp now parses the request as before, and the connection answers it before waking the task that starts handlers.
+That needs four more private attributes of aiohttp, and applies only to a complete, valid `POST /v1/requests` on an idle HTTP/1.1 connection. Every other call meets the same throttle in its handler.
+
+**A wrong turn.** The first version only looked at the credit there, and left the charge to the handler. It passed its tests and gained nothing: goodput was 181 a second, and under 5% of the 429s took the short path.
+A loaded frontend parses hundreds of requests before any handler starts, and all of them saw the same unspent credit. The test now sends a burst.
+
+## Results
+
+One frontend without sockets, `python -m benchmarks.frontend rejections`, on a busy Ice Lake core: 190 µs before, 56 to 65 µs after. An answer takes 200 to 280 µs there.
+
+Real processes on one AMD EPYC machine: 20 nodes and the operator on 5 cores, and Poisson arrivals over plain HTTP from 3 others. Each phase is counted from its tenth second. Both versions had the
+scheduler's window by Little's law, and they alternated.
+
+| | Without the throttle | With it |
+| --- | --- | --- |
+| Goodput a second at 2,000 offered | 699, 636, 863 | 807, 868, 853 |
+| At 11,000 offered | 153, 173, 215 | **788, 818, 794** |
+| Its share of the first row | 22%, 27%, 25% | 98%, 94%, 93% |
+| Requests without any response in 20 s | 49,487, 10,148, 769 | 0 |
+| A 429, p50 | 2.5, 3.1, 0.8 s | 2, 3, 5 ms |
+| A 429, p99 | 12, 15, 12 s | 0.26, 1.5, 2.5 s |
+| The frontends' cores | 1.8 to 2.3 | 1.2 to 1.3 |
+
+The first row is itself an overload, in which the frontends take about a core. No request was refused.
+
+**What stands in the way of 200 ms at p99** is the requests that are admitted and shed later: about 1% in the steady state, and all of the first 3 s, before the queue counts as full.
+
+## The Python client
+
+After a 429 it tried every other gateway at once, and again after each `Retry-After`. With 13 gateways that is 13 calls a second, on 13 connections. It now tries one other, and then one per wait.
+That was changed from reading the code, and is only tested in virtual time.
