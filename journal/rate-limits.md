@@ -85,7 +85,7 @@ At a load average of 90, `test_rate_limit_holds_across_gateways` once admitted 7
 claims. The simulator did not show that in 220 seeds, and rejecting only for spent tokens lowered a flood's share from 158 to 157 without curing anything. With gateways that pause
 for up to 0.4 s, 1 of 90 seeds admitted 13. The paused gateway polled the latest records, missed one, estimated the bucket as too empty, and got no snapshot in time.
 
-The archive now sends the rows that each round wrote, and the gateway applies them round by round. All of 80 seeds admit 15, against 39 of 40 just before. Whether the real failure had that cause is not known.
+The archive now sends the rows that each round wrote, and the gateway applies them round by round. All of 80 seeds admit 15, against 39 of 40 just before.
 Sending every gateway's entries beside the latest rows was the alternative. But a view built from entries cannot notice that a source has left some out, and would then miss a hold.
 
 My first version evaluated each round at that round's time, so that a replaced hold would not expire during the replay. That let a flood exceed the limit by 1.5 tokens: a debt is capped at a minute from
@@ -93,3 +93,12 @@ the present, and an earlier present forgives the difference. The same fault alre
 fault test. The cap now counts from the latest record's time.
 
 Another of those seeds used only 70 of 120 tokens, because the holds of several failed gateways counted as spent. That is the design, so the test's lower bound now allows for them.
+
+**The stall was not the real failure, and my first guess was right.** Repeating the real test at a load average of 100 failed 7 times in under 220, with 6 or 7 answers. A log of the claims showed why. Gateway A is
+granted its claim, and so loses its priority. B has meanwhile rejected its submissions for A's claim. A's admission is sliced, so it sees B's outdated claim before it has spent the grant, and rejects too.
+The simulator admits in no time, and showed that only once a test paused A's queue. A submission now waits while tokens are only claimed, and is rejected once they are spent. That needed two details:
+
+- A claim for less than one waiting call is not made. Such fractions blocked the next token, which was the loss from 158 to 157 above.
+- A claim that shrinks is written at once. Otherwise 1 of 60 simulated bursts waited out its 3 s behind a hold that nobody needed, and got 3 of 15.
+
+The real test then passed 200 times of 200, at a load average of about 50, and so did 150 simulated bursts.

@@ -154,6 +154,40 @@ def test_paused_gateway_needs_no_snapshot(monkeypatch, gateway, extra_pause_s):
         assert count_statuses(cluster, call) == {"certified": 85}
 
 
+@pytest.mark.parametrize("delay_ms", [2, 4, 6])
+def test_gateways_do_not_both_give_way_to_each_others_claims(monkeypatch, delay_ms):
+    """gateway-0 is granted its claim, but is too busy to spend it before gateway-1's arrives."""
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, requests_per_minute=15)
+        cluster.loop.run_for(1)
+        gateway = cluster.gateways[cluster.machines["gateway-0"].process]
+        calls = [start_bulk_call(cluster, range(10))]
+        while not gateway._rate_limits._claims:
+            cluster.loop.run_for(0.0001)
+        with monkeypatch.context() as patch:
+            patch.setattr(gateway._requests._queues._event, "set", lambda: None)
+            cluster.loop.run_for(delay_ms / 1000)
+            calls.append(start_bulk_call(cluster, range(10, 30), gateway="gateway-1"))
+            cluster.loop.run_for(0.1)
+        gateway._requests._queues._event.set()
+        counts = sum((count_statuses(cluster, call) for call in calls), Counter())
+        assert counts == {"certified": 15, 429: 15}
+
+
+def test_concurrent_bursts_get_exactly_the_limit():
+    with start_network(3) as (cluster, _):
+        random = Random(0)
+        for index, tenant in enumerate(store_tenants(cluster, count=12, limit=15)):
+            cluster.loop.run_for(1)
+            calls = []
+            for step in range(9):
+                request_ids, gateway = range(10 * step, 10 * step + 10), GATEWAY_NAMES[step % 3]
+                calls.append(start_bulk_call(cluster, request_ids, gateway=gateway, tenant=tenant))
+                cluster.loop.run_for(random.expovariate(random.choice((100, 400, 2_000))))
+            counts = sum((count_statuses(cluster, call) for call in calls), Counter())
+            assert counts == {"certified": 15, 429: 75}, index
+
+
 def test_flood_gets_the_limit_at_a_bounded_number_of_entries():
     with start_network(3) as (cluster, _), record_takes(cluster) as takes:
         store_tenant(cluster, requests_per_minute=120)

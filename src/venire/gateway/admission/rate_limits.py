@@ -57,6 +57,7 @@ class _Claim:
     # The keys of the waiting submissions, and the tokens that they need.
     request_keys: set[bytes] = field(default_factory=set)
     demand_us: int = 0
+    min_cost_us: int = 0  # Of one of them.
     # Its result is the error of those submissions, or None if they may try again.
     future: asyncio.Future[RequestError | None] | None = None
 
@@ -120,12 +121,14 @@ class RateLimits:
             return True
         claim = claim or _Claim(now_us)
         if request_key not in claim.request_keys:
-            available_us = self._count_claimable_tokens(tenant_id, claim, now_us) - claim.demand_us
+            # Another gateway may withdraw its claim, so only spent tokens are a reason to reject.
+            available_us = self._count_tokens(tenant_id, now_us) - claim.demand_us
             if cost_us > available_us and not self._is_estimating(now_us):
                 raise build_limit_error(limit, "requests", delay_s=(cost_us - available_us) / 1e6)
             claim.request_keys.add(request_key)
+            claim.min_cost_us = min(claim.min_cost_us, cost_us) if claim.demand_us else cost_us
             claim.demand_us += cost_us
-            claim.size_us = max(claim.size_us, claim.demand_us)
+            claim.size_us = self._compute_claim_size_us(tenant_id, claim, now_us)
             self._claims[tenant_id] = claim
             self._write_event.set()
         return False
@@ -304,9 +307,8 @@ class RateLimits:
     def _resolve_claims(self) -> None:
         now_us = self._read_time_us()
         for tenant_id, claim in list(self._claims.items()):
-            claimable_us = max(self._count_claimable_tokens(tenant_id, claim, now_us), 0)
-            size_us = min(max(claim.size_us, claim.demand_us), claimable_us)
-            if size_us > claim.size_us:  # A snapshot has replaced the estimate.
+            size_us = self._compute_claim_size_us(tenant_id, claim, now_us)
+            if size_us != claim.size_us:
                 self._write_event.set()
             claim.size_us = size_us
             hold = self._confirmed and self._confirmed.record.holds.get(tenant_id)
@@ -320,7 +322,9 @@ class RateLimits:
             elif required_us <= self._count_usable_tokens(tenant_id, now_us):
                 claim.time_us = now_us
                 claim.wake_submissions(now_us)
-            elif claim.demand_us > claimable_us and not self._is_estimating(now_us):
+            elif claim.demand_us > self._count_tokens(
+                tenant_id, now_us
+            ) and not self._is_estimating(now_us):
                 claim.wake_submissions(now_us)
             elif now_us > claim.time_us + _CLAIM_TIMEOUT_US:
                 error = (
@@ -350,9 +354,12 @@ class RateLimits:
         unheld_us = self._count_tokens(tenant_id, now_us) - self._buckets.get_held_us(tenant_id)
         return min(unheld_us, self._count_own_tokens(tenant_id, now_us))
 
-    def _count_claimable_tokens(self, tenant_id: bytes, claim: _Claim, now_us: int) -> int:
+    def _compute_claim_size_us(self, tenant_id: bytes, claim: _Claim, now_us: int) -> int:
+        """Return as much of the claim as the earlier ones of other gateways leave."""
         claimed_us = self._buckets.sum_claims_us(tenant_id, before_time_us=claim.time_us)
-        return self._count_tokens(tenant_id, now_us) - claimed_us
+        claimable_us = self._count_tokens(tenant_id, now_us) - claimed_us
+        is_useful = claimable_us >= claim.min_cost_us
+        return min(max(claim.size_us, claim.demand_us), claimable_us) if is_useful else 0
 
     def _compute_default_hold_us(self) -> int:
         share_us = _MAX_TOTAL_DEFAULT_HOLD_US // len(self._store.get_epoch().policy.gateways)
