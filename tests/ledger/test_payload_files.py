@@ -21,6 +21,7 @@ KEY_COUNT = 60
 def use_small_files(monkeypatch):
     monkeypatch.setattr(payload_table, "_FULL_PAYLOAD_COUNT", 8)
     monkeypatch.setattr(payload_table, "_FILES_PER_MOVE", 2)
+    monkeypatch.setattr(payload_table, "_PAYLOADS_PER_WINDOW", 3)
     monkeypatch.setattr(purger, "_ROWS_PER_WRITE", 3)
 
 
@@ -185,4 +186,13 @@ async def test_scan_reads_no_index_of_a_deleted_range(tmp_path):
             table := store._payloads, "_get_index", wraps=table._get_index
         ) as get_index:
             assert read_rows(store) == build_rows(range(36, 40))
-        assert get_index.call_count == 2  # The first and the last of five.
+        assert len({call.args for call in get_index.call_args_list}) == 2  # Of five files.
+
+
+async def test_short_scan_passes_no_distant_tombstone(tmp_path):
+    with closing(RocksStore(tmp_path)) as store:
+        store.write(rows := build_rows(range(40)))
+        await move_all_payloads(store)
+        with patch.object(table := store._payloads, "_scan_rows", wraps=table._scan_rows) as scan:
+            assert next(store.scan(b"y", b"z")) == min(rows.items())
+        scan.assert_called_once_with(b"y", encode_key(3))

@@ -44,10 +44,13 @@ class FileIndex(Struct, frozen=True, array_like=True, gc=False):
     def get_last_key(self) -> bytes:
         return self.get_key(self.count_payloads() - 1)
 
+    def find_record_index(self, start: bytes) -> int:
+        return bisect_left(range(self.count_payloads()), start, key=self.get_key)
+
     def iterate_locations(self, start: bytes = b"") -> Iterator[tuple[bytes, Location]]:
         """Yield the keys from `start` on."""
         record_format = _get_record_format(self.max_key_size_bytes)
-        first = bisect_left(range(self.count_payloads()), start, key=self.get_key)
+        first = self.find_record_index(start)
         records = record_format.iter_unpack(memoryview(self.records)[first * record_format.size :])
         return ((record[0], record[1:]) for record in records)
 

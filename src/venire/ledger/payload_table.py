@@ -50,6 +50,7 @@ _FULL_PAYLOAD_COUNT: Final = 4096
 _MAX_SIZE_RATIO: Final = 1.5
 # They share one sync of the WAL and one write, which takes about 0.1 ms per index.
 _FILES_PER_MOVE: Final = 32
+_PAYLOADS_PER_WINDOW: Final = 128
 # An index has about 100 kB.
 _CACHED_INDEX_COUNT: Final = 32
 
@@ -151,21 +152,29 @@ class PayloadTable:
         return None
 
     def scan(self, start: bytes, stop: bytes) -> Rows:
-        # The rows are read first, so a concurrent move hides none, and they come first for a key.
-        sources = self._scan_rows(start, stop), self._scan_files(start, stop)
-        for key, rows in groupby(heapq.merge(*sources, key=itemgetter(0)), itemgetter(0)):
-            if payload := next(rows)[1]:
-                yield key, payload
+        """Read short windows, because a seek passes each moved row's tombstone in its range."""
+        while start < stop:
+            first_key, window_stop, index = self._find_window(start)
+            window_stop = min(window_stop, stop)
+            # For each key, a row comes before the file's payload.
+            sources = [self._scan_rows(start, window_stop)]
+            if index and first_key < window_stop:
+                sources.append(self._scan_file(index, first_key, window_stop))
+            for key, rows in groupby(heapq.merge(*sources, key=itemgetter(0)), itemgetter(0)):
+                if payload := next(rows)[1]:
+                    yield key, payload
+            start = window_stop
 
-    def _scan_files(self, start: bytes, stop: bytes) -> Rows:
-        while True:
-            # A pruned range can cover thousands of files until they are deleted.
-            for range_start, range_stop in sorted(self.deleted_ranges):
-                start = range_stop if range_start <= start < range_stop else start
-            if start >= stop or (item := next(self._scan_indexes(start), None)) is None:
-                return
-            yield from self._scan_file(item[1], start, stop)
-            start = item[0] + b"\x00"
+    def _find_window(self, start: bytes) -> tuple[bytes, bytes, FileIndex | None]:
+        """Return the range of the next few payloads that one file holds, and that file's index."""
+        # A pruned range can cover thousands of files until they are deleted.
+        for range_start, range_stop in sorted(self.deleted_ranges):
+            start = range_stop if range_start <= start < range_stop else start
+        for bound, index in self._scan_indexes(start):
+            stop_index = index.find_record_index(start) + _PAYLOADS_PER_WINDOW
+            is_last = stop_index >= index.count_payloads()
+            return start, bound + b"\x00" if is_last else index.get_key(stop_index), index
+        return start, b"\xff", None
 
     def _scan_file(self, index: FileIndex, start: bytes, stop: bytes) -> Rows:
         try:
