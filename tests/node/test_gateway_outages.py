@@ -197,8 +197,8 @@ def test_stale_gateway_does_not_lower_the_stored_use_count():
 
 
 def test_repeated_leave_signs_no_later_use_count(monkeypatch):
-    def init_leaving_node(instance, config):
-        init_node(instance, config)
+    def init_leaving_node(instance, *arguments):
+        init_node(instance, *arguments)
         instance.leave_network()
 
     init_node = node.Node.__init__
@@ -221,8 +221,8 @@ def test_leave_during_a_return_outlasts_the_delayed_join(monkeypatch, is_restart
         else:
             append_record(data)
 
-    def init_leaving_node(instance, config):
-        init_node(instance, config)
+    def init_leaving_node(instance, *arguments):
+        init_node(instance, *arguments)
         instance.leave_network()
 
     init_node, delayed_records, is_released = node.Node.__init__, [], False
