@@ -21,6 +21,7 @@ def open_breaker():
         ([0, 1, 2], False),
         ([0, 2, 4, 6, 8, 10], False),
         ([5, 0, 3, 1], True),
+        ([0, 12, 1, 24, 2, 13, 3], True),
         ([0, 9, 7, 8, 6], True),
     ],
 )
@@ -57,6 +58,9 @@ async def test_tasks_avoid_untried_caches_until_a_probe_succeeds(network, monkey
     network.start_gateway()
     nodes, _ = await network.add_nodes(6), await network.add_caches(7)
     sender, tasks = network.sender, [network.build_task() for _ in range(4)]
+    for task in tasks:  # The batches that execute meanwhile publish their inputs in between.
+        for item in (task, network.build_task(), network.build_task()):
+            sender.prepare_inputs(item, len(nodes))
     for task in tasks:
         network.replies[task.task_id] = []
         assert sender.send_task(task, list_keys(nodes)).cached_keys

@@ -17,6 +17,8 @@ logger = logging.getLogger(__name__)
 # are dishonest and none is excluded yet, a blob has a chance of 1 in a million to complete that.
 _FAILURE_COUNT: Final = 4
 _WINDOW_SIZE: Final = 6
+# Blobs fail out of order, because their timeouts differ.
+_HISTORY_SIZE: Final = 64
 # A failed probe delays one committee by a fetch timeout, so the interval doubles.
 _MIN_PROBE_INTERVAL_S: Final = 1.0
 _MAX_PROBE_INTERVAL_S: Final = 16.0
@@ -27,19 +29,24 @@ class CircuitBreaker:
 
     def __init__(self) -> None:
         self.is_open = False
-        self._failed_indices: deque[int] = deque(maxlen=_FAILURE_COUNT)
+        self._failed_indices: deque[int] = deque(maxlen=_HISTORY_SIZE)
         self._probe_interval_s = self._probe_time_s = 0.0
         self._probe_task_id = self._missing_vote_count = 0
         # The probe's recipients that have neither voted nor asked the gateway for the task.
         self._probe_links: set[Link] = set()
 
     def record_failure(self, blob_index: int, now_s: float) -> None:
-        """Most checkers have fetched the blob with `blob_index` from the gateway."""
+        """Most checkers have fetched the blob with `blob_index` from the gateway.
+
+        Blobs are numbered as their checkers get them, and not as they are published.
+        """
         if self.is_open:
             return
         indices = self._failed_indices
         indices.append(blob_index)
-        if len(indices) == _FAILURE_COUNT and max(indices) - min(indices) < _WINDOW_SIZE:
+        ordered = sorted(indices)
+        runs = zip(ordered, ordered[_FAILURE_COUNT - 1 :], strict=False)
+        if any(last - first < _WINDOW_SIZE for first, last in runs):
             logger.warning("most caches fail their nodes, so tasks go directly")
             self.is_open, self._probe_interval_s = True, _MIN_PROBE_INTERVAL_S
             self._probe_time_s = now_s + self._probe_interval_s

@@ -52,7 +52,7 @@ class Publication:
     data_stripe_count: int
     # Whether a beacon draws the recipients. Nodes that select themselves can exclude no cache.
     is_drawn: bool
-    index: int  # Counts the drawn blobs.
+    index: int = 0  # From 1 in the order of their first checkers, or 0 before those.
     recipient_count: int = 0
     fallback_count: int = 0  # Of the checkers that have asked the gateway instead.
     # The caches that each node may still report, in the order of its reference.
@@ -91,7 +91,6 @@ class Publisher:
         self.origin = BlobServer(CacheDescription(1, upload_mbit_s=10_000))
         self._tasks = BackgroundTasks()
         self._publications: dict[bytes, Publication] = {}  # By digest.
-        self._drawn_count = 0
         self.pool = CachePool(
             links,
             self._client,
@@ -129,9 +128,7 @@ class Publisher:
             stripe_digests=[sha256(stripe).digest() for stripe in stripes],
             data_stripe_count=data_stripe_count,
             is_drawn=is_drawn,
-            index=self._drawn_count,
         )
-        self._drawn_count += is_drawn
         for cache, digest, stripe in zip(caches, publication.stripe_digests, stripes, strict=True):
             self._store_stripe(cache, StoreBlob(digest, stripe, math.ceil(1000 * ttl_s)))
             cache.evidence = max(cache.evidence - _EVIDENCE_PER_BLOB * is_drawn, 0.0)

@@ -1,6 +1,7 @@
 """Sends the executor's tasks to nodes, directly or as references to caches: docs/caches.md."""
 
 import asyncio
+import itertools
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -71,6 +72,7 @@ class TaskSender:
         self._publisher = Publisher(config, links)
         self._pool = self._publisher.pool
         self._breaker = CircuitBreaker()
+        self._blob_indices = itertools.count(1)
         self.get_failed_addresses = self._pool.get_failed_addresses
         self.set_reported_addresses = self._pool.set_reported_addresses
         self._model_server = ModelServer(config.model_directory, self._publisher, self._budget)
@@ -132,6 +134,8 @@ class TaskSender:
         if not (is_allowed and (publication := self._publish_inputs(task, len(cached_links)))):
             self._send_directly(task, links)
             return Delivery([], 0.0, 1)
+        if task.draw and not publication.index:
+            publication.index = next(self._blob_indices)
         if is_probe:
             breaker.start_probe(task.task_id, cached_links, now_s)
         is_forwarded = self._subscriptions.forward_stripes(publication, cached_links)
