@@ -175,3 +175,4 @@ about a tenth less per batch of equal size, which is within the noise of two run
 
 It woke once per four requests, each time with cold caches. With a whole task in one step, a node's real CPU time fell from 3.4 to 2.5 ms per task of 13 to 15 requests (`venire bench --nodes 150 --segment-ms 16`, one run each).
 That helps only benchmarks. It makes the emulation slightly pessimistic, since no task can overtake a running one.
+On one 32-core machine whose kernel needs 70 µs per segment, 4,000 such nodes still certified only 37% of 30,000 a minute, with 5 cores idle. There is no earlier run on that machine.

@@ -23,6 +23,9 @@ Meanwhile its committees had 88 members instead of 38, and its checks slowed the
 A gateway now leaves requests to a serving peer until 90% of the roster has connected, or the count stops growing. That ends once and for all, or two that start together would wait for each other in turn.
 Comparing with the peers' counts would be more exact, but one peer could then keep a gateway from serving.
 
+**Afterward every request was certified, with a p99 of 1.32 s** and 1.7 s in the worst second shown. Each gateway was ready after 11 to 13 s, with about 3,500 nodes. That run, like the other later ones below, also had the changes
+to the extensions and the window, and another machine, whose model kernel was about half as fast. A gateway accepts about 350 nodes a second, probably limited by its relays' key exchanges.
+
 ## A mass failure
 
 At 36260ad the network collapsed: 840, 6,200 and 7,500 answers a minute in the 10 s after three kills. Checks took 3 to 7 s **while up to 26 cores were idle**.
@@ -43,7 +46,8 @@ Below three fifths of the roster, every backed-off node is also readmitted at on
 | **That, and an extension once the votes have ceased** | 100%; 2,786 | 100%; 3,706 | 100%; 4,669 |
 | That, with the window that starts no batch during a stall | 100%; 2,877 | 100%; 5,932 | 100%; 2,407 |
 
-Wrong guess: that the readmitted liars were the cause. The second row shows no gain, since nobody has a record in the first seconds. It stays for the rest of an outage, in which they cannot be excluded. The third row was not run without it.
+Wrong guess: that the readmitted liars were the cause. The second row shows no gain, since nobody has a record in the first seconds. Removed from the last row, it changes little for `mixed` and `postpone`.
+It stays because of `decline`: 100 members asked instead of 125, and a p99 of 0.6 s instead of 3.1 in the last seconds.
 
 The new rule uses the slowest vote instead of the median. A queue that is still draining keeps producing votes, so a gap shows that it has ended. With n votes, a gap of 4/√n of the time so far is unlikely by chance.
 It only extends the committee. The member stays awaited, so its penalty is as before, and a liar that votes early causes at most one extension per round. Two details mattered:
@@ -54,6 +58,19 @@ It only extends the committee. The member stays awaited, so its penalty is as be
 Without a failure it costs nothing. Simulated p99 and members asked, before and after: the peak with `mixed` 264 and 214 ms at 39.3; the emulated pool on 1,000 nodes 1,208 and 1,206 ms at 41.8 and 41.9;
 three sites 626 and 562 ms; `minilm-turn` 1,269 and 957 ms.
 
+**Real processes still miss the targets** of 1.5 s and a p99 of 3 s:
+
+| The 10 s after kills 1, 2 and 3 | Before | After |
+| --- | --- | --- |
+| Answers a minute | 840; 6,180; 7,476 | 4,284; 23,129; 24,720 |
+| Requests never certified, of about 5,000 | 3,058; 3,788; 3,193 | 1,520; 1,035; 938 |
+| The same in the 17 s after each restart, of about 8,500 | 3,806; 6,026; 1,394 | 1,775; 943; 618 |
+| Until a request sent after the kill is certified, s | 4.8; 4.7; 3.7 | 7.7; 3.3; 4.1 |
+
+The later crashes are no worse than the first, but the network never drains its queue between them. Checks still take 2 s with 8 to 18 cores idle, and I did not find why. The simulator lacks three things that this run has: forging
+workers, whose batches commit again; the clients' 100,000 retries on the same cores; and the verifiers' queues, which reached 2.6 s after the first kill. At the smallest eligible set, reports are ignored, so a gateway may have to find
+each invalid signer again. Real `delay` nodes also vote up to 450 ms late, which lengthens the tail that the new rule waits for. Both are guesses. The next step is this run with `withhold`, and a trace of each round of extensions.
+
 ## Lost caches
 
 With 200 caches and 2,000 nodes, goodput fell to 540 a minute, and the uplink of 400 Mbit/s carried 30. That run was already overloaded before the loss, but the cause is plain: 20 s later, nearly every task still went
@@ -61,6 +78,13 @@ to the caches first and then fell back. A failed blob suspends its six caches, s
 
 A circuit breaker now sends everything directly after four of six consecutive blobs have failed. It probes with one committee, and closes only on a majority of votes from members that did not ask the gateway, which
 the dishonest cannot supply. Probing with all traffic would close the window again each time.
+
+**Its first version did not help.** On 1,000 nodes, 100 caches and 160 Mbit/s, both versions certified about 1,000 a minute or less after the loss. Both runs were again behind before it, with 12,000 a minute offered, so their windows were full.
+Tasks kept going to the caches. The likely cause was in the breaker: it numbered blobs as they were published, which interleaves concurrent batches, and it looked only at the latest four failures, which arrive out of order. It now numbers them as their
+checkers get them, and keeps 64 failures. That version has only its tests. In that run the new executor also asked 61 members before the loss, against 43, so neither of its two new rules applies to members that fetch from caches any more.
+
+The breaker cannot be enough. A full window falls back at once, which is seconds of the uplink on a thousand TCP connections that lose packets. A third of the members were then suspected. The gateway must pace
+its direct sends by the replies, as `uplink_window` in experiments/archive does.
 
 ## New lies
 

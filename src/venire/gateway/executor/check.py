@@ -366,6 +366,8 @@ class Check:
         for node, send_time_ms in self._awaited.items() if ends_ms else ():
             if send_time_ms not in ends_ms or node in self._unreliable:
                 continue
+            if node in self._fallback_times_ms:  # Its fetch can stall while the queues are full.
+                continue
             end_ms, promise = ends_ms[send_time_ms], self._promises.get(node)
             # An extension would hardly beat a vote that is about due.
             is_due = promise and abs(promise.expected_time_ms - cutoff_ms - end_ms / 2) <= end_ms
@@ -414,8 +416,9 @@ class Check:
 
     def _record_miss(self, node: NodeRecord, *, needs_redundancy: bool) -> None:
         if node not in self._unreliable:
-            self._detector.record_miss(node)
             self._detector.record_missing_votes(needs_redundancy)
+            if node not in self._fallback_times_ms:  # Otherwise a cache may be the cause.
+                self._detector.record_miss(node)
 
     def _record_timeout(self, node: NodeRecord, timeout_ms: float, now_ms: float) -> None:
         grace_ms = self._load_ms + self._fallback_times_ms.get(node, 0.0)
