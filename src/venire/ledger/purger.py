@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Final, NamedTuple, TypeVar
 
-from venire.ledger.payload_table import FileChange, Move, PayloadTable
+from venire.ledger.payload_table import FileChange, Move, PayloadTable, Rows
 from venire.ledger.store import PAYLOAD_PREFIX
 from venire.ledger.store_errors import ErrorTranslator, IncompletePurgeError
 from venire.runtime import split_chunks
@@ -26,7 +26,7 @@ _MAX_UNCOMPACTED_SIZE_BYTES: Final = 256 * 1024 * 1024
 class RowOperations(NamedTuple):
     """Operations on RocksDB's rows, which ignore the payload files."""
 
-    get: Callable[[bytes], bytes | None]
+    scan: Callable[[bytes, bytes], Rows]
     write: Callable[[Mapping[bytes, bytes | None]], None]
     sync: Callable[[], None]
     # Removes the deleted rows from the files. Its argument is the first key that has not moved.
@@ -94,11 +94,12 @@ class Purger:
     async def _delete_moved_rows(self, move: Move) -> None:
         """A row stays if it has changed meanwhile, or if a deleted range would hide its copy."""
         for chunk in split_chunks(move.moved_rows, _ROWS_PER_WRITE):
+            rows = dict(self._rows.scan(chunk[0][0], chunk[-1][0] + b"\x00"))
             self._rows.write(
                 {
                     key: None
                     for key, row in chunk
-                    if self._rows.get(key) == row and not self._table.is_range_deleted(key)
+                    if rows.get(key) == row and not self._table.is_range_deleted(key)
                 }
             )
             await asyncio.sleep(0)

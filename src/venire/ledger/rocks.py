@@ -261,8 +261,9 @@ class RocksStore:
                 if not is_read_only:
                     self._migrate(version)
                     self._payloads.delete_unused_files()
-            get_row = partial(self._get_row, options=_build_uncached_options())
-            operations = RowOperations(get_row, self._write_rows, self.sync, self._compact_payloads)
+            operations = RowOperations(
+                self._scan_rows, self._write_rows, self.sync, self._compact_payloads
+            )
             self._purger = Purger(self._payloads, operations, self._errors)
             stack.callback(self._purger.close)
             self._resources = stack.pop_all()
@@ -332,9 +333,9 @@ class RocksStore:
         with self._errors:
             return self._payloads.get(key)
 
-    def _get_row(self, key: bytes, options: ReadOptions | None = None) -> bytes | None:
+    def _get_row(self, key: bytes) -> bytes | None:
         with self._errors:
-            return cast("bytes | None", self._get_family(key).get(key, None, options))
+            return cast("bytes | None", self._get_family(key).get(key))
 
     def get_many(self, keys: list[bytes]) -> list[bytes | None]:
         if not keys or keys[0].startswith(PAYLOAD_PREFIX):
