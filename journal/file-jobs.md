@@ -58,8 +58,10 @@ their workers, and an error travels as a value, so that the first one in the fil
 | The same of version 4 | 13,037, 13,614, 15,845 | 16,650, 18,655, 18,100 |
 | Resumption of the finished job, version 3 | 12,191, 12,543, 13,009 | 13,943, 14,551, 14,438 |
 
-That is still short of 20,000. A record takes 0.29 to 0.32 CPU ms, of which `verify` alone takes 0.19, and memory allows 6 workers. One pairing equation for a batch's four would save an estimated tenth.
+That is still short of 20,000. A record takes 0.29 to 0.32 CPU ms, of which `verify` alone takes 0.19. One pairing equation for a batch's four would save an estimated tenth.
 A smaller Zstandard window saves no time and nearly doubles the output.
+
+Those runs had 6 workers. With the smaller reads, a seventh now fits: on 8 busy Ice Lake cores and answers of 400 nodes, it raised 14,162 and 13,720 a second to 14,869 and 15,526, and the memory from 400 to 427 MB.
 
 ## Verification
 

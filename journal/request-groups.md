@@ -36,7 +36,7 @@ Sampled in `benchmarks.gateway_cpu` and `benchmarks.frontend`, on a busy Ice Lak
 | The answer | 35 | 5 | Three paths, and one decryption |
 | The frontend, a single request without sockets | 200 to 280 | 30 | Parsing, a hash, and 4.5 kB of JSON |
 
-The rewrite changed none of these by more than the noise, and neither did replacing a single request's asynchronous generator by a coroutine. The profiles are flat: the largest part is the executor's `add_request`, with 40 µs.
+The rewrite changed none of these by more than the noise, which is about a fifth, and neither did replacing a single request's asynchronous generator by a coroutine. The profiles are flat: the largest part is the executor's `add_request`, with 40 µs.
 On 36 machines, admission was about 7% of the samples in a gateway's main loop, and the rest was mostly work per batch. Reaching the least times needs columns instead of objects from the frontend to the executor, which would thus gain under a tenth.
 
 ## The interfaces

@@ -22,8 +22,8 @@ if TYPE_CHECKING:
 
 Result = TypeVar("Result")
 
-# Each takes up to 60 MB, and a job stays below 500 MB.
-_MAX_WORKER_COUNT: Final = 6
+# With a full window, a job then takes about 430 MB. It must stay below 500 MB.
+_MAX_WORKER_COUNT: Final = 7
 # Another worker starts once each has this many tasks.
 _TASKS_PER_WORKER: Final = 3
 _LENGTH_SIZE_BYTES: Final = 8
