@@ -7,9 +7,25 @@ from tests.simulation.clients import Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.keys import KeyDisk
 from tests.simulation.storage import DiskStore
+from venire.ledger import checkpoints
 from venire.ledger.keys import read_key_batches
 from venire.ledger.schema import HistoryStart
 from venire.protocol.entries import Sync, encode_record
+from venire.replica import catch_up
+from venire.replica.keys import key_set
+from venire.signer import dropping
+
+MIN_SKIPPED_ROUND_COUNT = 70
+
+
+def shorten_intervals(monkeypatch):
+    """Commits, evictions, saves, checkpoints and drops then all occur within a few seconds."""
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_ROUND_COUNT", 80)
+    monkeypatch.setattr(key_set, "_STEP_KEY_COUNT", 2)
+    monkeypatch.setattr(key_set, "_COMMIT_INTERVAL_S", 0.05)
+    monkeypatch.setattr(key_set, "_SAVE_INTERVAL_S", 0.5)
+    monkeypatch.setattr(catch_up, "_MIN_STAGED_SIZE_BYTES", 20_000)
+    monkeypatch.setattr(dropping, "_CHECK_INTERVAL_S", 0.5)
 
 
 class Network:
@@ -88,7 +104,7 @@ class Network:
 
 
 @contextmanager
-def start_network(*, rules_version=4, min_skipped_round_count=70, **options):
+def start_network(*, rules_version=4, min_skipped_round_count=MIN_SKIPPED_ROUND_COUNT, **options):
     fields = {"min_skipped_round_count": min_skipped_round_count}
     with SimulatedCluster(
         rules_version=rules_version, replica_fields=fields, planned_size=5, **options
