@@ -3,8 +3,8 @@
 ## Problem
 
 To keep an ID from getting two outcomes, a signer needs only the keys that were ever bound. It keeps 546 bytes per
-answer instead, and its lookups and inserts are about 30% of the ledger's work on its loop. [Rules version 4](rules-version-4.md#the-key-set)
-moves a set of 16-byte prefixes into worker processes. This entry selects its store. Nothing here is in the product yet.
+answer instead, and its lookups and inserts are about 30% of the ledger's work on its loop. [Rules version 4](rules-version-4.md)
+moves a set of 16-byte prefixes into a worker process. This entry selects its store with a prototype, and then describes [what was built](#the-product).
 
 ## Method
 
@@ -52,7 +52,7 @@ catch-up must write table files from sorted shards.
 
 ## Decision
 
-RocksDB with Zstandard and resident filters, one database per worker, and four workers, for the import's sake.
+RocksDB with Zstandard and resident filters. The prototype suggested four workers, for the import's sake.
 
 | Extrapolated to a year of the peak, 15.8 billion keys | |
 | --- | --- |
@@ -60,9 +60,43 @@ RocksDB with Zstandard and resident filters, one database per worker, and four w
 | Resident filters and indexes, at 1.5 bytes per key | 23 GB |
 | Import | 3.9 CPU hours, or an hour on four workers |
 
-So a recovery within 120 s holds to about 500 million keys, which is 12 days of the peak. Beyond that only a smaller set or a
+So I expected a recovery within 120 s to hold to about 500 million keys, which is 12 days of the peak. The product reaches about half of that. Beyond that only a smaller set or a
 restored backup helps. A set whose filters outgrow memory must move them into the cache. An insert then costs a read, and one
 worker still did 13 times the peak. The ceiling would need about eight.
+
+## The product
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where the latest keys are | An overlay on the replica's loop. The worker only looks keys up, ahead of time, and stores those of signed rounds. | Insertion in the worker, as first designed. Its result exists only after the verdict, so each `bind` would wait for a round trip, an archive would wait in the middle of a round, and the worker would need a rewind. |
+| Workers | One. The verifier processes check the shards and write their table files. | Four. One already exceeds the goal of 50,000 a second, and 32 more processes on one machine would cost 600 MB. |
+| When it starts | On demand, as a new process | A fork at the start, which every network of version 3 would pay for. |
+| How the operator starts it | The policy that starts version 4 is refused until every set is filled. The refusing archive starts its own, and each replica that sees a started peer follows. | A policy field, which would change the rules of version 3. The price is that an interrupted `policy upgrade` leaves its signed policy with the gateways. |
+| What is durable | The position and the chains, at each checkpoint and once a minute. Later rows may survive a crash. A lookup ignores positions that are not before its own, so repeating them is harmless. | The changed chains with each commit: up to 2.8 MB each time. |
+| An archive's reads | It keeps its row per outcome, and only writes it | Reading the key set. It is in another process, and the archive looks up states synchronously in a dozen call sites. |
+| Block of a shard's chain | 16 records | 64, which makes each saved state 2.9 MB instead of 0.7. |
+
+A lookup covers what was committed when it started. The overlay keeps the latest commit too, and a lookup that is older still is repeated.
+
+A set that is damaged, another network's or ahead of the ledger is emptied. It is then filled from the stored rounds, or
+[fetched](checkpoints.md) if that is faster or the rounds are gone. No `bind` is applied meanwhile.
+
+[The manual](../docs/checkpoints.md#figures) has the product's figures: 70,000 inserts a second at 100 million keys, against 79,000 with an empty set.
+On the loop, a batch of new keys costs 0.12 µs per key to split, 0.1 to pickle, twice, and 0.17 in the overlay, or 0.54 if any key repeats. The
+rest of the measured 2 µs is the round trip. In a profile of a network at 730,000 answers a minute, that was 2.3% of a signer's loop.
+
+A lookup starts when a signer reads the record, or when an archive starts to combine the round's shares, so a lone request should not wait for it. I did not time that.
+
+Eight idle replicas took 0.46 cores under version 3, and 0.43 under version 4, of which their workers 0.002 (one run of 30 s each).
+
+### Tests
+
+The oracle is a ledger that looks up each key in its outcome rows. Its headers cover every bound mask.
+
+- `tests/keys/test_oracle.py` follows irregular traffic with early lookups, crashes, installed ranges and a rewritten open round. It failed for each of three planted
+  defects: no repeat of an old lookup, no rewind, and an eviction before the commit. The second went unnoticed until the discarded round differed from the signed one.
+- In the simulator, a signer and an archive crash, and lose power, at each of 20 consecutive writes while earlier `bind` entries are appended again.
+- Each kind of RocksDB file is deleted, truncated and overwritten. The result is an error or an earlier position, and never an absent key.
 
 ## Wrong guesses
 

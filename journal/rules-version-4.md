@@ -124,69 +124,10 @@ repeat this check, and a member that has just started invalidates the batches in
 - An archive still writes a row per key on its loop, because its reads are synchronous.
 - A report during a long scan still omits unpublished usage.
 
-## The key set
+## The key set and checkpoints
 
-| | |
-| --- | --- |
-| Record | The first 16 bytes of a key, and the position of its binding entry in 6 bytes |
-| Shard | The key's first 12 bits. At a year of the peak, a shard is 85 MB. |
-| A shard's order | By position, and then by key |
-| Its chain | `h = SHA-256(h + block)` for each full block of 64 records, from 32 zero bytes |
-| Its hash | `H("key-shard", record_count, h, the records after the last full block)` |
-| `keys_hash` | `H("keys", the 4,096 shard hashes)` |
-
-The prefix is the identity. A read that finds another full key in the binding entry answers 409.
-
-The position restores the order, so a replica stores the index alone. One running hash over all keys in log order
-would need a second copy of 16 bytes per key. A sender needs no snapshot either: it scans a shard in key order and
-omits the positions after the checkpoint. The receiver sorts, hashes, and writes the table file from what it received.
-A lying peer costs one shard.
-
-| Worker's operation | |
-| --- | --- |
-| `prefetch(keys)` | Warms the blocks while the pairings run. It has no result. |
-| `insert(position, keys, candidates)` | Steps 2 and 4's lookups, in log order. The rows go to an overlay in memory. |
-| `commit(position)` | Writes the overlay through a position that is signed and synced, with that position and the changed chains, in one batch without a WAL. |
-| `rewind(position)` | Drops the overlay after it, when the open round is discarded. |
-| `digest(position)` | Returns its shards' hashes at a checkpoint. |
-
-So the stored set is never ahead of the ledger, and holds no row of a round that a power loss undid. At a start, it
-repeats the entries after its stored position, and each bitmap must equal the round's effects. A replica keeps its
-rounds from that position on. Any error of the store, or a hash that differs from a checkpoint's, halts the replica,
-which then fetches the set again.
-
-Keys of earlier versions need no special case. From the upgrade of the software on, the workers replay every valid
-`Accept` through `insert`, in the background. `Status` reports their position, and `policy upgrade` waits for it.
-
-## Checkpoints
-
-A round is a *checkpoint* if it is the first of version 4, or the first of a minute of log time. The header 64 rounds
-later commits to its state, as it does to its signature:
-
-    changes_hash = H("effects", effects, lagged_signature, state_hash)
-
-`state_hash` is empty in every other header. The header's format does not change, so neither verifier does. The lag
-lets the workers hash off the critical path. The state's sections are stored with the checkpoint's round, and a replica
-keeps the last three checkpoints.
-
-    state_hash = H("state", the checkpoint's header hash, the hash of each section, keys_hash)
-
-| Section | Content, in the protocol's encoding and in key order |
-| --- | --- |
-| Control | `Counters`, the pending policy change, the clock readings and their times, the commit counts, and the time and position of each checkpoint since the horizon |
-| Commits | Each open commit with its location, and its draw header's hash |
-| Pending | For each open `bind`: its position, its log time, the hash of its public form, and its pending bitmap |
-| Voids | Each unexpired key with its position and gateway |
-| Records | Each shared record's key, version, gateway and the hash of its value, which is computed when it is written. The tenants' record holds their cutoffs. |
-| Invites | The hash of each run of 256 invite indices, with their members, so that churn rehashes little |
-| Departures | The count and the running hash of all writes to `spent_invites`, `key_invites`, `departures` and `evictions`, starting with their contents at the switch |
-
-The policy's `pruned_round` becomes `pruned_position`, so no rule reads an old header.
-
-An empty replica fetches the header that commits to a checkpoint, with its effects and lagged signature, and checks the beacon
-signature. It then fetches the sections, and what they name by hash: the open `bind` entries with their payloads, the
-records' values, the draw headers, the epoch records that those pin, and the shards. It needs the 64 signatures before the
-checkpoint too, which verify by themselves. It replays from there, and signs or answers nothing earlier.
+[The key set](key-set.md) and [checkpoints](checkpoints.md) have their own entries. The effects of each round also carry `tenants_hash`, so that a
+gateway can check its tenants against any verified header.
 
 ## Tests
 
