@@ -81,9 +81,17 @@ the dishonest cannot supply. Probing with all traffic would close the window aga
 
 **Its first version did not help.** On 1,000 nodes, 100 caches and 160 Mbit/s, both versions certified about 1,000 a minute or less after the loss. Both runs were again behind before it, with 12,000 a minute offered, so their windows were full.
 Tasks kept going to the caches. The likely cause was in the breaker: it numbered blobs as they were published, which interleaves concurrent batches, and it looked only at the latest four failures, which arrive out of order. It now numbers them as their
-checkers get them, and keeps 64 failures. That version has only its tests. In that run the new executor also asked 61 members before the loss, against 43, so neither of its two new rules applies to members that fetch from caches any more.
+checkers get them, and keeps 64 failures. In that run the new executor also asked 61 members before the loss, against 43, so neither of its two new rules applies to members that fetch from caches any more.
 
-The breaker cannot be enough. A full window falls back at once, which is seconds of the uplink on a thousand TCP connections that lose packets. A third of the members were then suspected. The gateway must pace
+The corrected breaker ran only on a small network below its uplink's limit: 80 nodes, of which 60 are caches, and 180 requests a minute on three busy cores, one run each. From the third second on, only the probes
+used the caches. Both versions certified everything.
+
+| Seconds: p50; p99 | Before the loss | The first 10 s | The next 12 s |
+| --- | --- | --- | --- |
+| 36260ad | 1.2; 2.4 | 3.7; 6.2 | 4.0; 6.8 |
+| **With the breaker** | 1.0; 3.3 | 2.1; 3.0 | 1.9; 3.7 |
+
+At the peak, the breaker cannot be enough. A full window falls back at once, which is seconds of the uplink on a thousand TCP connections that lose packets. A third of the members were then suspected. The gateway must pace
 its direct sends by the replies, as `uplink_window` in experiments/archive does.
 
 ## New lies
