@@ -12,7 +12,7 @@ from venire.log.etcd.maintenance import Maintenance
 
 @pytest.mark.parametrize(
     ("segment_entry_count", "leader_id", "expected_index"),
-    [(100, 1, 6_100), (1_000, 1, 9_000), (100, 2, 900)],
+    [(100, 1, 6_112), (1_000, 1, 9_000), (100, 2, 900)],
     ids=["large entries", "small entries", "follower"],
 )
 async def test_leader_pads_the_log_until_eight_segments_hold_the_retained_entries(

@@ -30,7 +30,8 @@ SNAPSHOT_CATCH_UP_ENTRY_COUNT: Final = 5_000
 _RETAINED_ENTRY_COUNT: Final = SNAPSHOT_CATCH_UP_ENTRY_COUNT + SNAPSHOT_INTERVAL_ENTRY_COUNT
 # The retained entries may fill this many WAL segments of 64 MB, besides the open one.
 _MAX_RETAINED_SEGMENT_COUNT: Final = 8
-_CONCURRENT_PADDING_COUNT: Final = 50
+# That gives at most 1,600 a second. Faster bursts delayed the appends that this process serves.
+_CONCURRENT_PADDING_COUNT: Final = 16
 # About 1,000 entries fill a WAL segment of 64 MB, and 1,000 more cause a snapshot.
 _PADDING_SIZE_BYTES: Final = 64 * 1024
 _PADDING_INTERVAL_S: Final = 0.01
