@@ -111,8 +111,20 @@ hid the weights. A benchmark of only the product showed the two real limits, in 
   thread takes half of the issue slots. Fewer scalar instructions then help. Two adjacent prefetches from one cursor were best in a second run: 6 to 13% from 48 rows on.
 
 A matrix whose panel fits the L1 cache ran no faster (206 against 210), so blocking the inputs was not built. Running GELU and the normalization
-four rows at a time took GELU's share of the samples from 4.2 to 3.5%. A cache of words took BPE from 1.17 to 0.43 ms a clause.
+four rows at a time took GELU's share of the samples from 4.2 to 3.5%. A cache of words took BPE from 1.17 to 0.43 ms a clause, and Unigram from 1.6 to 0.7.
 The products are now 75 to 80% of the time, so twice OpenVINO's speed is out of reach with these instructions.
+
+Ratios to the faster other runtime, alone and batched, in every run that we made. The manual has the last one with the longer texts.
+
+| Model | 54 to 62 tokens | 102 to 115 tokens | Before, on the manual's texts |
+| --- | --- | --- | --- |
+| MiniLM-L6 | 1.48, 1.45 | 1.48, 1.71 | 1.61, 1.31 |
+| MPNet-base | 1.53, 1.36; 1.29, 1.38; 1.76, 1.42 | | 1.56, 1.25 |
+| BERT-base | 1.54, 1.43 | 1.38, 1.45 | |
+| RoBERTa-base | 1.41, 1.26; with the cache of words 1.51, 1.43 | 1.59, 1.42 | 1.34, 1.20 |
+| XLM-R-base | 1.47, 1.33 | 1.37, 1.27; with the cache of words 1.46, 1.26 | 1.30, 1.13 |
+
+The same code gave MPNet 1.29 and 1.76, so the busy host's noise is larger than most differences between the rows. XLM-R in batches of long texts stays below the aim of 1.3.
 
 ## DeBERTa
 

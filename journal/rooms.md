@@ -50,7 +50,7 @@ The contracts are random parts of three of CUAD's.
 | 5,000; 1,040,285 | 223 s | 1,958 s | 2.7 GB | 12.8 s, 84 MB | 17 s, 2.3 GB |
 
 The client used 9 cores, so the small network was the limit. With redaction, the 500 took about 170 s and 4,900 CPU s of the whole machine,
-or 43 ms more per clause. That matches the AVX2 figure below, but the CPU's features were not recorded. The 5,000 were not run with redaction.
+or 43 ms more per clause. That matches the AVX2 figure below. The CPU's features were not recorded, but the next such machine had no VNNI. The 5,000 were not run with redaction.
 
 ## Faster redaction
 
@@ -70,7 +70,8 @@ One run each on the 75 evaluation contracts (18,460 clauses), on a busy Ice Lake
 | **Integer** | 9.0 | 12,224 | 57 | 33; 101 |
 | Integer, with 3 words of context instead of 6 | 7.1 | 12,224 | 58 | 600; 493 |
 
-Only the last row reaches the aim of five times. We rejected it: it replaces "SGD" and "Ask" in two regression tests, and trades some product
+In three alternating runs on 8 of these contracts, the integer model took 7.8 to 9.9 ms and the float model 39.8 to 46.3: 4.7, 5.7 and 4.6 times.
+Only the last row clearly reaches the aim of five times. We rejected it: it replaces "SGD" and "Ask" in two regression tests, and trades some product
 names for others, which the count of party names cannot show. On the tuning contracts, 3, 4 and 6 words removed 12,301, 12,298 and 12,301 of 12,447.
 
 What remains is 14.6 tokens a clause at about half of the dot product rate, and 1.5 ms of patterns. Huge pages, and stacks of 110 to 400 tokens, changed under 1%.

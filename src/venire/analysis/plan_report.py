@@ -1,7 +1,7 @@
 """The text that `venire plan` prints."""
 
 from collections.abc import Iterator, Sequence
-from typing import Final
+from typing import Final, NamedTuple
 
 from venire.analysis.plan import (
     MAX_MISS_PROBABILITY,
@@ -18,6 +18,32 @@ _SKIPPED_COUNTS: Final = (0, 1, 2, 5, 10, 20, 50, 100, 200)
 _HIGHER_SHARES: Final = (0.25, 0.30)
 
 
+class Pool(NamedTuple):
+    planned_size: int
+    present_count: int
+    # The nodes that an honest gateway leaves eligible.
+    eligible_count: int
+
+    def estimate_checker_count(self) -> float:
+        """Return the mean number of nodes that such a gateway asks per committee."""
+        dishonest_count = compute_dishonest_count(self.planned_size)
+        design = build_adaptive_design(
+            node_count=self.eligible_count, dishonest_count=dishonest_count, name="honest"
+        )
+        return design.evaluate_draws(self.present_count).mean_rank_count
+
+
+def describe_pool(
+    node_count: int, dishonest_share: float, absent_share: float, unnoticed_share: float
+) -> Pool:
+    required_size = DISHONEST_DIVISOR * round(dishonest_share * node_count)
+    planned_size = min(max(node_count, required_size), 2 * node_count)
+    present_count = node_count - round(absent_share * node_count)
+    floor = compute_eligible_floor(planned_size)
+    eligible_count = max(present_count + round(unnoticed_share * node_count), floor)
+    return Pool(planned_size, present_count, min(eligible_count, node_count))
+
+
 def format_plan(
     *,
     node_count: int,
@@ -28,12 +54,11 @@ def format_plan(
     span: int,
     fixed_designs: Sequence[CommitteeDesign],
 ) -> Iterator[str]:
-    required_size = DISHONEST_DIVISOR * round(dishonest_share * node_count)
-    planned_size = min(max(node_count, required_size), 2 * node_count)
+    planned_size, present_count, honest_size = describe_pool(
+        node_count, dishonest_share, absent_share, unnoticed_share
+    )
     dishonest_count = compute_dishonest_count(planned_size)
-    present_count = node_count - round(absent_share * node_count)
     floor = compute_eligible_floor(planned_size)
-    honest_size = min(max(present_count + round(unnoticed_share * node_count), floor), node_count)
     adaptive_designs = [
         build_adaptive_design(node_count=size, dishonest_count=dishonest_count, name=name)
         for name, size in (("roster", node_count), ("honest", honest_size), ("hostile", floor))

@@ -18,7 +18,7 @@ COMMAND_SUMMARIES: Final = {
     "verifier": "Write the browser verifier, an HTML file that works offline.",
     "audit": "Replay an exported public log offline.",
     "status": "Show the state of a running network.",
-    "plan": "Compute quorum size, cost and forgery risk for a pool.",
+    "plan": "Compute quorums and forgery risk, or the machines for a model.",
     "model": "Run, train or import a model locally.",
     "node": "Run a volunteer node.",
     "gateway": "Run a gateway.",
@@ -33,7 +33,7 @@ COMMAND_SUMMARIES: Final = {
 # The optional dependencies that a command needs. `verify` needs them only for a bundle.
 COMMAND_EXTRAS: Final = {
     **dict.fromkeys(("review", "verify", "erase"), "review"),
-    **dict.fromkeys(("model", "node"), "node"),
+    **dict.fromkeys(("model", "node", "plan"), "node"),
     **dict.fromkeys(("gateway", "signer", "log", "deploy", "admin", "audit"), "server"),
     **dict.fromkeys(("demo", "cluster", "bench", "chaos"), "server"),
 }

@@ -16,8 +16,6 @@ from venire.protocol.policy import Policy
 from venire.transport.authority import DNS_LABEL_PATTERN
 from venire.transport.dialing import parse_address
 
-_SECONDS_BY_UNIT: Final = {"s": 1, "m": 60, "h": 3_600, "d": 86_400}
-
 add_operator_option = click.option(
     "--operator",
     required=True,
@@ -68,13 +66,6 @@ def pass_administrator(
 
 
 pass_locked_administrator = partial(pass_administrator, writes_directory=True)
-
-
-def parse_duration_s(text: str) -> int:
-    match = re.fullmatch(r"([0-9]{1,6})([smhd])", text)
-    if match is None:
-        raise ValueError(f"{text!r} must be an integer and a unit, such as 90s, 15m, 12h or 30d")
-    return int(match[1]) * _SECONDS_BY_UNIT[match[2]]
 
 
 def _check_name(text: str) -> str:

@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING, TextIO
 
 import click
 
+from venire.cli._types import parse_duration_s
 from venire.cli.admin import _options
 from venire.protocol.encoding import format_key
 from venire.protocol.invitation import InvalidInvitationError, decode_invitation
@@ -20,7 +21,7 @@ def command() -> None:
 _add_validity = click.option(
     "--valid-for",
     "validity_s",
-    type=_options.parse_duration_s,
+    type=parse_duration_s,
     default="7d",
     metavar="DURATION",
     help="The time within which a node must first join.",

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from venire.cli._types import EXISTING_FILE
+from venire.cli._types import EXISTING_FILE, parse_duration_s
 from venire.cli.admin import _options
 
 if TYPE_CHECKING:
@@ -30,7 +30,7 @@ def command() -> None:
 @click.option(
     "--expires-in",
     "lifetime_s",
-    type=_options.parse_duration_s,
+    type=parse_duration_s,
     metavar="DURATION",
     help="Such as 90d. By default the key does not expire.",
 )
@@ -121,7 +121,7 @@ def set_default_model(administrator: "Administrator", tenant_name: str, model: s
 
 @command.command("retention")
 @click.argument("tenant_name", metavar="TENANT")
-@click.argument("duration_s", metavar="[DURATION]", type=_options.parse_duration_s, required=False)
+@click.argument("duration_s", metavar="[DURATION]", type=parse_duration_s, required=False)
 @click.option(
     "--unlimited", "is_unlimited", is_flag=True, help="Keep requests until they are erased."
 )

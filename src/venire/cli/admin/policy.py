@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 import click
 
 from venire.cli._cluster_options import add_rules_version_option
+from venire.cli._types import parse_duration_s
 from venire.cli.admin import _options
 from venire.cli.admin.key import print_tenants
 from venire.deploy.ceremony import Ceremony
@@ -136,9 +137,7 @@ def replace_signers(administrator: "Administrator", ceremony: Ceremony, is_force
 
 
 @command.command("prune")
-@click.option(
-    "--older-than", "age_s", required=True, type=_options.parse_duration_s, metavar="DURATION"
-)
+@click.option("--older-than", "age_s", required=True, type=parse_duration_s, metavar="DURATION")
 @_options.pass_administrator
 def prune_answers(administrator: "Administrator", age_s: int) -> Policy:
     """Delete old texts and outputs from every replica, irreversibly. Request IDs stay bound."""

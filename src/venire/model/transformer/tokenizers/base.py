@@ -2,14 +2,18 @@
 
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import lru_cache
 from itertools import accumulate
-from typing import NamedTuple, TypeAlias
+from typing import AnyStr, Final, NamedTuple, TypeAlias
 
 from venire.model.transformer.tokenizers.tables import TokenizerTables
 
 # A token's ID, and its start and end as indices of characters.
 Piece: TypeAlias = tuple[int, int, int]
+# The pieces of recent short words take at most 4 MB.
+_MAX_CACHED_WORD_LENGTH: Final = 16
+_CACHED_WORD_COUNT: Final = 2048
 
 
 class LocatedToken(NamedTuple):
@@ -90,6 +94,15 @@ class Tokenizer(ABC):
     @abstractmethod
     def _encode_words(self, text: str) -> Iterator[list[Piece]]:
         """Yield the pieces of each word of the normalized `text`, with their indices in it."""
+
+
+def cache_short_words(
+    split_word: Callable[[AnyStr], Iterable[Piece]],
+) -> Callable[[AnyStr], Iterable[Piece]]:
+    split_short_word = lru_cache(_CACHED_WORD_COUNT)(lambda word: tuple(split_word(word)))
+    return lambda word: (
+        split_short_word(word) if len(word) <= _MAX_CACHED_WORD_LENGTH else split_word(word)
+    )
 
 
 def escape_literals(tokens: Iterable[str]) -> list[str]:

@@ -2,12 +2,11 @@
 
 import re
 from collections.abc import Iterator
-from functools import lru_cache
 from heapq import heapify, heappop, heappush
 from itertools import pairwise
 from typing import Final
 
-from venire.model.transformer.tokenizers.base import Piece, Tokenizer
+from venire.model.transformer.tokenizers.base import Piece, Tokenizer, cache_short_words
 from venire.model.transformer.tokenizers.tables import (
     BYTE_CHARACTERS,
     BytePairTables,
@@ -21,9 +20,6 @@ _WORD_PATTERN: Final = re.compile(
     f"'(?:[dmst]|[rv]e|ll)| ?[L{_CONTRACTION_LETTERS}]+| ?N+| ?[O']+|[W ]+(?![^W ])|[W ]+"
 )
 _JOINED: Final = -1
-# The pieces of recent short words are cached, in at most 4 MB.
-_MAX_CACHED_WORD_SIZE_BYTES: Final = 16
-_CACHED_WORD_COUNT: Final = 2048
 
 
 class BytePairTokenizer(Tokenizer):
@@ -39,9 +35,7 @@ class BytePairTokenizer(Tokenizer):
             self._token_ids[tables.vocabulary[left] + tables.vocabulary[right]]
             for left, right in byte_pairs.merges
         ]
-        self._merge_short_word = lru_cache(_CACHED_WORD_COUNT)(
-            lambda data: tuple(self._merge_bytes(data))
-        )
+        self._split_word = cache_short_words(self._merge_bytes)
 
     def _trim_part(self, part: str, next_literal: str) -> str:
         if next_literal not in self._stripping_literals:
@@ -60,12 +54,10 @@ class BytePairTokenizer(Tokenizer):
                 if len(data) == len(word)
                 else [index for index, item in enumerate(word, word_start) for _ in item.encode()]
             )
-            is_short = len(data) <= _MAX_CACHED_WORD_SIZE_BYTES
-            pieces = self._merge_short_word(data) if is_short else self._merge_bytes(data)
             # A token's offsets omit the space before its word.
             yield [
                 (token_id, indices[start] + (data[start] == 0x20), indices[end - 1] + 1)
-                for token_id, start, end in pieces
+                for token_id, start, end in self._split_word(data)
             ]
 
     def _merge_bytes(self, data: bytes) -> Iterator[Piece]:

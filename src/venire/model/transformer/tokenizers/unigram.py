@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from itertools import accumulate
 from typing import Final
 
-from venire.model.transformer.tokenizers.base import Piece, Tokenizer
+from venire.model.transformer.tokenizers.base import Piece, Tokenizer, cache_short_words
 from venire.model.transformer.tokenizers.tables import (
     MAX_CLUSTER_SIZE_BYTES,
     SCORE_FORMAT,
@@ -43,6 +43,7 @@ class UnigramTokenizer(Tokenizer):
         self._unknown_score = min(self._scores) - _UNKNOWN_PENALTY
         # The length of the longest token that starts with each character.
         self._max_lengths = {token[:1]: len(token) for token in sorted(tables.vocabulary, key=len)}
+        self._split_word = cache_short_words(self._search_pieces)
 
     def _split_units(self, text: str) -> Iterator[str]:
         for characters, cluster in self._split_clusters(text):
@@ -77,7 +78,7 @@ class UnigramTokenizer(Tokenizer):
             # An added prefix has the offsets of the first character.
             yield [
                 (token_id, max(offset + start, match.start()), max(offset + end, match.start() + 1))
-                for token_id, start, end in self._search_pieces(word)
+                for token_id, start, end in self._split_word(word)
             ]
 
     def _search_pieces(self, word: str) -> list[Piece]:
