@@ -12,6 +12,7 @@ from tests.model.checkpoints import write_checkpoint
 from tests.review.bundles import build_redaction
 from tests.review.test_rooms import write_contracts
 from tests.support.commands import invoke_command
+from tests.web.browsers import run_steps
 from tests.web.test_bundles import find_python_step, get_failed_steps, verify_in_browser
 from venire.client import Client
 from venire.client.errors import PrunedError
@@ -155,6 +156,19 @@ def test_both_verifiers_reject_every_change_to_the_answers(cluster, bundle, tmp_
     ] == [
         (item.question_index, item.text, item.clause_indices[0]) for item in list_passages(bundle)
     ]
+
+
+def test_page_shows_each_question_and_passage_as_text(cluster, room, bundle, tmp_path):
+    install_packages()
+    assert invoke_command("verifier", "--output", tmp_path / "page.html").exit_code == 0
+    paths = {
+        "genesis": [str(cluster.genesis_path)],
+        "evidence": [str(room / "review/long.txt.bundle.json")],
+    }
+    steps = [("open", (tmp_path / "page.html").as_uri()), ("choose", paths), ("wait", "#questions")]
+    text = run_steps("chrome", {"bundle": steps})["views"]["bundle"]["text"]
+    expected = [*QUESTIONS, *(passage.text for passage in list_passages(bundle))]
+    assert [item for item in expected if item not in text] == []
 
 
 @pytest.mark.parametrize(
