@@ -1,6 +1,7 @@
 """Offers a case's loads, and sheds requests as a gateway's admission does."""
 
 from collections import defaultdict
+from hashlib import sha256
 from itertools import accumulate, count
 from random import Random
 
@@ -78,7 +79,7 @@ class Clients:
         if scheduler.is_queue_full(flow_key, timeout_ms=load.timeout_ms, is_sheddable=True):
             self._end_attempt(gateway, load, start_ms, is_certified=False)
             return
-        key = next(self._sequence).to_bytes(32)
+        key = sha256(next(self._sequence).to_bytes(8)).digest()
         request = Request(
             key=key,
             salt=key,

@@ -12,7 +12,7 @@ _PACKET_SIZE_BYTES = 1460
 # The means of the time for which a host takes a core, and of the time between two levels of that.
 _STEAL_PAUSE_MS = 8.0
 _STEAL_PERIOD_MS = 10_000
-_MAX_STOLEN_SHARE = 0.5
+_MAX_STOLEN_SHARE = 0.65
 
 
 class Clock:

@@ -206,10 +206,18 @@ class ModeledNetwork:
                     gateway.verify_signatures(
                         gateway.handle_event, None, self._call_executor, *arguments
                     )
+                case effects.AnnounceBatch():
+                    self._announce_batch(gateway, effect.announcement)
                 case effects.AppendEntry():
                     self._append_entry(gateway, effect.entry)
                 case effects.BatchReport():
                     self._record_batch(effect)
+
+    def _announce_batch(self, gateway, announcement):
+        for other in self.gateways:
+            if other is not gateway:
+                arguments = (Executor.handle_announcement, gateway.gateway_name, announcement)
+                self.clock.call_later(50, self._call_executor, other, *arguments)
 
     def _append_entry(self, gateway, entry):
         delay_ms = (13 if isinstance(entry, Commit) else 20) * self.random.lognormvariate(0, 0.25)

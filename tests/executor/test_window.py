@@ -1,7 +1,11 @@
 """How the window follows the durations of batches, and which delays count."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from tests.executor.timed_network import Load
+from venire.gateway.executor.announcements import BatchAnnouncement, PeerBatches
 from venire.gateway.executor.delays import BatchDelays, Delays
 from venire.gateway.executor.window import TARGET_DELAY_MS, Window
 
@@ -46,3 +50,25 @@ def test_lag_of_the_gateways_own_loop_is_no_queue_of_the_pool(timer_interval_ms,
         delays.record_stage(batch := BatchDelays(b"", task_ms=1), "check", check_ms)
     excess_ms = delays.record_batch(batch, max_task_ms=1, is_pool_shared=False, is_minimal=False)
     assert (excess_ms > 0) == is_over_target
+
+
+def test_rate_ratio_compares_the_requests_that_gateways_have_recently_started():
+    peers = PeerBatches("own")
+    peers.build_announcement([SimpleNamespace(input_commitment=bytes(32))] * 10)
+    for is_settled in (False, True):
+        peers.add_announcement("other", BatchAnnouncement(0, b"12345678" * 30, is_settled), 0)
+    ratios = [peers.update_rate_ratio() for _ in range(150)]
+    assert ratios[0] == 3 and ratios[-1] < 1
+
+
+def test_gateway_that_falls_behind_its_peers_keeps_more_work_in_flight(create_timed_network):
+    sizes_ms = []
+    for peer_count in (0, 256):
+        network = create_timed_network(core_count=2, slowdown=2)
+        load = Load(requests_per_second=1_000, deadline_ms=600_000, is_bulk=True)
+        for _ in range(40):
+            announcement = BatchAnnouncement(0, b"12345678" * peer_count)
+            network.executor.handle_announcement("other", announcement, now_ms=network.now_ms)
+            network.apply_load(load, duration_s=0.1)
+        sizes_ms.append(network.executor.scheduler.window.size_ms)
+    assert sizes_ms[1] > 1.25 * sizes_ms[0]

@@ -1,7 +1,7 @@
 """Lets one gateway check a batch whose requests were sent to several at the same time.
 
-An announcement is advisory: a false one delays a commit by a bounded time, or binds a running
-request early.
+Announcements also show the gateways' rates. They are advisory: a false one delays a commit by a
+bounded time, binds a running request early, or lets batches queue for a bounded time longer.
 """
 
 from collections import defaultdict, deque
@@ -21,6 +21,8 @@ _PREFIX_SIZE_BYTES: Final = 8
 MAX_PREFIXES_SIZE_BYTES: Final = MAX_BATCH_SIZE * _PREFIX_SIZE_BYTES
 _MAX_RANK: Final = 255
 _MAX_COUNT_PER_GATEWAY: Final = 64
+# Per maintenance interval, so that a rate covers about 1.5 s.
+_RATE_DECAY: Final = 15 / 16
 
 
 class BatchAnnouncement(Message, frozen=True):
@@ -47,9 +49,25 @@ class PeerBatches:
         self._announcements: defaultdict[str, deque[tuple[float, BatchAnnouncement]]] = defaultdict(
             lambda: deque(maxlen=_MAX_COUNT_PER_GATEWAY)
         )
+        # By gateway name, this one's included: the requests in the batches that it has started.
+        self._started_counts: defaultdict[str, float] = defaultdict(float)
 
     def add_announcement(self, name: str, announcement: BatchAnnouncement, now_ms: float) -> None:
         self._announcements[name].append((now_ms, announcement))
+        if not announcement.is_settled:
+            self._started_counts[name] += len(announcement.prefixes) / _PREFIX_SIZE_BYTES
+
+    def update_rate_ratio(self) -> float:
+        """Return the upper quartile of the other gateways' recent rates, over this one's.
+
+        Each call ages the rates.
+        """
+        counts = self._started_counts
+        others = sorted([count for name, count in counts.items() if name != self._name]) or [0.0]
+        ratio = others[len(others) * 3 // 4] / max(counts[self._name], 1)
+        for name in counts:
+            counts[name] *= _RATE_DECAY
+        return ratio
 
     def expire_announcements(self, now_ms: float) -> None:
         for announcements in self._announcements.values():
@@ -57,6 +75,7 @@ class PeerBatches:
                 announcements.popleft()
 
     def build_announcement(self, requests: Sequence[Request]) -> BatchAnnouncement:
+        self._started_counts[self._name] += len(requests)
         ranks = [item.rank + 1 for _, _, item in self._iterate_matches(requests)]
         prefixes = [request.input_commitment[:_PREFIX_SIZE_BYTES] for request in requests]
         return BatchAnnouncement(min(max(ranks, default=0), _MAX_RANK), b"".join(prefixes))

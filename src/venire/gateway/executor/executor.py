@@ -196,6 +196,7 @@ class Executor:
         if now_ms >= self._maintenance_time_ms:
             self._maintenance_time_ms = now_ms + MAINTENANCE_INTERVAL_MS
             self._expire_batches(cutoff_ms=cutoff_ms, now_ms=now_ms)
+            self.scheduler.rate_ratio = self._peer_batches.update_rate_ratio()
             self.detector.update_round_trip()
             self.detector.expire_timeouts(cutoff_ms)
             self.detector.readmit_nodes(now_ms)
@@ -275,7 +276,7 @@ class Executor:
 
     def _is_log_stalled(self, now_ms: float) -> bool:
         """Further batches would all be drawn at once. One large batch afterward costs less."""
-        cutoff_ms = now_ms - TARGET_DELAY_MS / 2
+        cutoff_ms = now_ms - TARGET_DELAY_MS
         return self._round_time_ms < cutoff_ms and any(
             batch.get_append_time_ms() < cutoff_ms for batch in self._announcements
         )

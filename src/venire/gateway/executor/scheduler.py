@@ -24,8 +24,10 @@ from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 # Between the partial batches of a network's only gateway. Every signer checks every batch, and
 # the sum of that cost and of the requests' wait is least if it grows as the root of their count.
 _BATCH_INTERVAL_MS: Final = 60
-# Load lengthens that interval up to this many times. Twelve gateways then fit two cores.
-_MAX_INTERVAL_FACTOR: Final = 7.5
+# Load lengthens that interval up to this much per gateway: the time of a small batch on two cores.
+_MAX_INTERVAL_PER_GATEWAY_MS: Final = 130
+# Below that limit, the interval is multiplied by this times the square of the load.
+_PACING_GAIN: Final = 15
 # A tenant's bulk requests may hold as many bytes as remain free, and so may its interactive ones.
 # Either kind alone thus takes half.
 _MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
@@ -59,6 +61,7 @@ class Scheduler:
         self.estimates: dict[bytes, LatencyEstimates] = defaultdict(LatencyEstimates)  # By model.
         self.duration = DurationEstimate()
         self.delays = Delays()
+        self.rate_ratio = 0.0  # How many times as many requests the other gateways start.
         self._backlogs = Backlogs()
         self._epoch = epoch
         self._loads = loads
@@ -105,7 +108,7 @@ class Scheduler:
         """A request that is bound on arrival cannot be shed later, so it needs a short backlog.
 
         For one that could be shed, the flow is overloaded once it has missed a similar timeout, or
-        once its standing queue holds twice what a loaded window can finish in `timeout_ms`. The
+        once its standing queue holds 1.5 times what a loaded window can finish in `timeout_ms`. The
         queue is then kept so short that `list_excess_requests` finds nothing in it.
         """
         tenant_size_bytes = self._tenant_sizes_bytes[key.tenant_id, key.is_bulk]
@@ -117,10 +120,10 @@ class Scheduler:
             return False
         capacity_ms, now_ms = self.window.estimate_capacity_ms(timeout_ms), self._arrival_time_ms
         if timeout_ms <= 2 * self.queue.get_missed_timeout_ms(key):
-            is_full = backlog_ms > capacity_ms / MAX_SLOWDOWN / 2
+            is_full = backlog_ms > capacity_ms / MAX_SLOWDOWN**2
         else:
             is_full = (
-                backlog_ms > 2 * capacity_ms
+                backlog_ms > 1.5 * capacity_ms
                 and self.delays.load > 1 / 2
                 and self.queue.measure_backlog_wait_ms(key, now_ms) > timeout_ms / MAX_SLOWDOWN
             )
@@ -214,13 +217,16 @@ class Scheduler:
             is_pool_shared=self._backlogs.is_pool_shared(),
             is_minimal=window.is_minimal(),
         )
+        has_backlog = any(key.is_bulk or key.is_demoted for key in self.queue.flows)
+        if has_backlog and not self._backlogs.is_pool_shared():
+            excess_ms -= self._compute_extra_delay_ms(duration_ms - excess_ms, now_ms)
         window.finish_batch(
             plan.cost_ms + TASK_OVERHEAD_MS,
             start_size_ms=plan.start_size_ms,
             peak_cost_ms=plan.peak_cost_ms,
             duration_ms=duration_ms,
             excess_ms=excess_ms,
-            has_backlog=any(key.is_bulk or key.is_demoted for key in self.queue.flows),
+            has_backlog=has_backlog,
             now_ms=now_ms,
         )
         self.plans.remove(plan)
@@ -229,6 +235,19 @@ class Scheduler:
         for request in plan.requests:
             if request.is_active:
                 self.queue.push_request(request)
+
+    def _compute_extra_delay_ms(self, target_duration_ms: float, now_ms: float) -> float:
+        """Return by how much the target rises for a gateway that falls behind.
+
+        With equal targets, the gateway that came first or has the quickest host would keep the
+        pool. And below a pipeline of full batches, a smaller window only costs efficiency, while
+        interactive requests might as well wait in the network as in this queue.
+        """
+        extra_ms: float = target_duration_ms * min(max(self.rate_ratio, 1) ** (1 / 3) - 1, 1 / 2)
+        keys = [key for key in self.queue.flows if key.is_demoted]
+        wait_ms = max([self.queue.measure_backlog_wait_ms(key, now_ms) for key in keys], default=0)
+        missing_share = max(1 - self.window.size_ms / PIPELINE_DEPTH / FULL_BATCH_COST_MS, 0.0)
+        return extra_ms + missing_share * min(wait_ms, 2 * TARGET_DELAY_MS)
 
     def _get_backlog_ms(self, key: FlowKey) -> float:
         flow = self.queue.flows.get(key._replace(is_demoted=not key.is_bulk))
@@ -272,17 +291,20 @@ class Scheduler:
             is_full or cost_ms >= self._compute_max_cost_ms(model_id)
         ):
             return True
-        if cost_ms >= limit_ms > 2 * TASK_OVERHEAD_MS:
-            # It cannot grow, and only keeps its distance from the batches in transit.
-            factor = 1 - 1 / self.count_overlapping_batches()
-        else:
-            network_count = (self._last_request_count - 1) * self.window.gateway_count
-            factor = 1.0 if self.plans else network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS
-            load_factor = min(2 * self.delays.load**2, 1) * _MAX_INTERVAL_FACTOR
-            load_factor *= 1 - min(cost_ms, limit_ms) / FULL_BATCH_COST_MS
-            factor = max(min(factor, 1.0), load_factor)
         waited_ms = now_ms - self._start_times_ms.get(model_id, -math.inf)
-        return waited_ms >= factor * self._get_interval_ms()
+        interval_ms, gateway_count = self._get_interval_ms(), self.window.gateway_count
+        if cost_ms >= limit_ms > 2 * TASK_OVERHEAD_MS:
+            # It cannot grow, and waits only so that the batches in transit are evenly spaced.
+            return waited_ms >= interval_ms * (1 - 1 / self.count_overlapping_batches())
+        loaded_ms = min(
+            _PACING_GAIN * self.delays.load**2 * interval_ms,
+            _MAX_INTERVAL_PER_GATEWAY_MS * gateway_count,
+        )
+        loaded_ms *= 1 - min(cost_ms, limit_ms) / FULL_BATCH_COST_MS
+        if not self.plans:
+            network_count = (self._last_request_count - 1) * gateway_count
+            interval_ms *= min(network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS, 1.0)
+        return waited_ms >= max(interval_ms, loaded_ms)
 
     def _is_sparse(self, key: FlowKey, now_ms: float) -> bool:
         """Return whether the flow has no backlog, or only a few requests follow its burst."""
