@@ -152,6 +152,8 @@ All three certified everything beside the flooding gateway, with 47 to 50 execut
 
 ## What remains
 
+[The window on busy hosts](window.md) has since replaced the window, the pacing and the recognition of overloads.
+
 - [On 36 machines](time-table.md#with-the-new-scheduler) the emulated pool carries the peak for 5 minutes, but the shipped model at 620,000 a minute is still rejected in two runs of three.
 - Longer emulated steps, or batches that grow while the operator is the limit, would fit the emulated pool on 32 cores.
 - The window needs about 5 s to reach a heavy pool's rate, so a step from idle misses its target. Keeping a tested size through idle periods is untried.

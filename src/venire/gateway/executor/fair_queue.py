@@ -38,6 +38,10 @@ class Flow:
     batch_share: float = 0.0
     served_deadline_ms: int = 0
 
+    def measure_arrival_range_ms(self) -> float:
+        """Return the time between the arrivals of the first and the last request."""
+        return abs(self.entries[-1][-1].arrival_time_ms - self.entries[0][-1].arrival_time_ms)
+
     def count_request(self, request: Request, sign: int) -> None:
         self.cost_ms += sign * request.cost_ms
         self.batch_share += sign * request.batch_share

@@ -219,7 +219,7 @@ class Scheduler:
         )
         has_backlog = any(key.is_bulk or key.is_demoted for key in self.queue.flows)
         if has_backlog and not self._backlogs.is_pool_shared():
-            excess_ms -= self._compute_extra_delay_ms(duration_ms - excess_ms, now_ms)
+            excess_ms -= self._compute_extra_delay_ms(duration_ms - excess_ms)
         window.finish_batch(
             plan.cost_ms + TASK_OVERHEAD_MS,
             start_size_ms=plan.start_size_ms,
@@ -236,7 +236,7 @@ class Scheduler:
             if request.is_active:
                 self.queue.push_request(request)
 
-    def _compute_extra_delay_ms(self, target_duration_ms: float, now_ms: float) -> float:
+    def _compute_extra_delay_ms(self, target_duration_ms: float) -> float:
         """Return by how much the target rises for a gateway that falls behind.
 
         With equal targets, the gateway that came first or has the quickest host would keep the
@@ -244,8 +244,9 @@ class Scheduler:
         interactive requests might as well wait in the network as in this queue.
         """
         extra_ms: float = target_duration_ms * min(max(self.rate_ratio, 1) ** (1 / 3) - 1, 1 / 2)
-        keys = [key for key in self.queue.flows if key.is_demoted]
-        wait_ms = max([self.queue.measure_backlog_wait_ms(key, now_ms) for key in keys], default=0)
+        # A burst waits as long, but has arrived at once, and is no lasting shortfall.
+        flows = [flow for key, flow in self.queue.flows.items() if key.is_demoted]
+        wait_ms = max([flow.measure_arrival_range_ms() for flow in flows], default=0.0)
         missing_share = max(1 - self.window.size_ms / PIPELINE_DEPTH / FULL_BATCH_COST_MS, 0.0)
         return extra_ms + missing_share * min(wait_ms, 2 * TARGET_DELAY_MS)
 
