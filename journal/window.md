@@ -36,12 +36,13 @@ The operator's cost is mostly per batch, about as much as 70 clauses, and only t
 | A higher target for a small window behind which requests wait | Those two cases | 5,396 ms; 137,000 | 1,934; 147,000 |
 | Both, in the final form | | | 1,952; 153,000 |
 | A task takes at most 250 ms, not 500 at span 6 | `minilm-unequal`, slowed to above its capacity: certified; tasks asked | 43%; 92 | 90%; 53 |
-| Pacing up to 130 ms per gateway | The quiet load of `light-overload`: p50, p99, two seeds | 1,021, 2,193; 1,218, 2,731 (previous) | 697, 1,936; 808, 2,035 |
+| Pacing that load lengthens up to 7.5 times, not 3 | The quiet load of `light-overload`: p50, p99, two seeds | 1,021, 2,193; 1,218, 2,731 (previous) | 697, 1,936; 808, 2,035 |
+| That pacing ends at 1.1 s, not 1.56 s; 0.85 s gave 1,682, and 1 s is used | The same on faster cores: p99 | 1,755 ms | 1,610 |
 | A linear update, without the workers' arithmetic | `emulated`, 8 s after its start: p99 of the next 5 s | 6,008 ms, 1.2% rejected | 3,126 |
 | No batch starts while the log is stalled | `mass-failure --strategy postpone`: p50, p99 | 909, 5,630 ms | 558, 6,123 |
 | An overload starts at a standing queue | `overload`: p99 of the certified requests in the first 5 s | 8,851 ms (previous) | 4,111 to 5,074 |
 
-Each row compares two variants of the version of its time. Only these ran on the final one, or on one that differs in a detail of the small window's target:
+Each row compares two variants of the version of its time. Only these ran on the final one, or on one that differs in a detail of the small window's target and in the limit of the pacing:
 
 | Simulated | Previous | Now |
 | --- | --- | --- |
@@ -92,13 +93,14 @@ The eight modules of admission, batching and balancing still grew: from 1,378 li
 | Counting an idle gateway's one batch as tested | Twelve idle gateways each concluded that the pool was theirs. The time without a batch now counts. |
 | Pacing by the delay that includes round trips | `wide-area-peak`: larger batches need more round trips, so the p50 rose from 870 to 1,442 ms. |
 | The small window's target by the backlog's waiting time | A burst overshot, and delayed later requests by 1.8 s. Limiting the growth instead lost all of the gain. It now follows the range of the arrival times. |
+| Pacing of at most 130 ms per gateway | On 8 cores of a busy machine, `light-overload` failed with a delay of 2.48 s: a pacing of 1.56 s alone exceeds its limit. `noisy-tenant`, at 390 ms, failed with 2.49 s, though its baseline was already 1 s. With 7.5 intervals, both had passed there, with 0.65 and 0.75 s. |
 | Exclusion at 1.5 medians | No quicker, and 1.7 more tasks. |
 | For fewer tasks on the emulated pool: exclusion at 2.5 medians; a fifth of the budget for skips; both | 42.1, 43.1 and 41.6 asked instead of 43.1, at a p50 7% higher. Not adopted, since unequal machines need the exclusions. |
 
 ## What remains
 
-- **A backlog beside interactive requests.** On 8 cores, the script gave 65% of the throughput at an interactive p99 of 2.3 s, before the pacing's limit followed the
-  gateways, and 82% at 1.8 s with the previous executor. The totals were 1,029 and 938 a second, on a busy machine. Nodes that share cores cannot let a task go first, and each
+- **A backlog beside interactive requests.** On 8 cores, the script gave 65% of the throughput at an interactive p99 of 2.3 s,
+  and 82% at 1.8 s with the previous executor. The totals were 1,029 and 938 a second, on a busy machine. Nodes that share cores cannot let a task go first, and each
   small batch costs 70 clauses, so 85% at 500 ms seems to need cheaper batches.
 - While such flows share the pool, a gateway gets neither of the two higher targets, so busy hosts can still close its window.
 - **Short clauses beside an overloaded heavy model** ask 79 to 136 members. A short task's median is a few milliseconds, so every member in a heavy step is skipped.

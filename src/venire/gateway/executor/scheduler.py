@@ -24,10 +24,9 @@ from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 # Between the partial batches of a network's only gateway. Every signer checks every batch, and
 # the sum of that cost and of the requests' wait is least if it grows as the root of their count.
 _BATCH_INTERVAL_MS: Final = 60
-# Load lengthens that interval up to this much per gateway: the time of a small batch on two cores.
-_MAX_INTERVAL_PER_GATEWAY_MS: Final = 130
-# Below that limit, the interval is multiplied by this times the square of the load.
-_PACING_GAIN: Final = 15
+# Load lengthens that interval up to this many times, and to at most 1 s. Twelve gateways' small
+# batches then about fit two cores.
+_MAX_INTERVAL_FACTOR: Final = 7.5
 # A tenant's bulk requests may hold as many bytes as remain free, and so may its interactive ones.
 # Either kind alone thus takes half.
 _MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
@@ -297,10 +296,8 @@ class Scheduler:
         if cost_ms >= limit_ms > 2 * TASK_OVERHEAD_MS:
             # It cannot grow, and waits only so that the batches in transit are evenly spaced.
             return waited_ms >= interval_ms * (1 - 1 / self.count_overlapping_batches())
-        loaded_ms = min(
-            _PACING_GAIN * self.delays.load**2 * interval_ms,
-            _MAX_INTERVAL_PER_GATEWAY_MS * gateway_count,
-        )
+        factor = min(2 * self.delays.load**2, 1) * _MAX_INTERVAL_FACTOR
+        loaded_ms = min(factor * interval_ms, 2 * TARGET_DELAY_MS)
         loaded_ms *= 1 - min(cost_ms, limit_ms) / FULL_BATCH_COST_MS
         if not self.plans:
             network_count = (self._last_request_count - 1) * gateway_count
