@@ -260,7 +260,7 @@ def test_call_waits_for_the_default_deadline_of_its_model_and_text(genesis_path,
         api_key = format_api_key(TENANT_ID, b"secret")
         client = AsyncClient(["https://gateway.invalid"], api_key, genesis_path)
         client._pool, client._check_outcome = GatewayPool([SlowEndpoint()]), accept_reply
-        return await client.infer("A long text.", model=model)
+        return await client.infer("A long text. " * 100, model=model)
 
     with pytest.raises(UnavailableError, match="20 s") if model == "other" else nullcontext():
         assert run_in_virtual_time(infer_text()) == "reply"

@@ -59,6 +59,9 @@ from venire.runtime import cancel_tasks, run_together, split_chunks
 DEFAULT_RETRY_TIMEOUT_S: Final = 10.0
 DEFAULT_RESUBMISSION_COUNT: Final = 2
 _EPOCH_FETCH_TIMEOUT_S: Final = 60.0
+# A smaller submission has about one window, so its slow call does not add a lookup to an overload.
+_MIN_LONG_BODY_SIZE_BYTES: Final = 1_000
+_MODEL_LOOKUP_DELAY_S: Final = 1.0
 # Each gateway has its own verifier, so a batch that spans two chunks may be verified twice.
 _VERIFICATION_CHUNK_SIZE: Final = 1_000
 
@@ -139,7 +142,7 @@ class AsyncClient:
 
         timeout_s = (deadline_ms or DEFAULT_DEADLINE_MS) / 1000 + self._retry_timeout_s
         call = HedgedCall(self._pool, submit_request)
-        if deadline_ms is not None:
+        if deadline_ms is not None or len(body) < _MIN_LONG_BODY_SIZE_BYTES:
             return await call.run(timeout_s)
         extension = asyncio.create_task(self._follow_default_deadline(call, submission))
         try:
@@ -350,7 +353,7 @@ class AsyncClient:
         self, call: HedgedCall[Reply], submission: Submission
     ) -> None:
         """A gateway gives a text of many windows more time. Only a slow call asks how much."""
-        await asyncio.sleep(DEFAULT_DEADLINE_MS / 2000)
+        await asyncio.sleep(_MODEL_LOOKUP_DELAY_S)
         with suppress(VenireError):
             for item in await self.list_models():
                 aliases = (None, DEFAULT_MODEL_ALIAS) if item.is_default else ()

@@ -56,7 +56,8 @@ class HedgedCall(Generic[Result]):
                 if self._loop.time() >= notice_time_s:
                     notice_time_s = float("inf")
                     cause = f" Last error: {self._error}" if self._error else ""
-                    _logger.info("No reply yet; timing out after %g s.%s", timeout_s, cause)
+                    total_s = timeout_s + self.extension_s
+                    _logger.info("No reply yet; timing out after %g s.%s", total_s, cause)
                 self._schedule_stalled_gateways()
                 due_time_s = min([self._start_due_attempt(), *self._stall_times_s.values()])
                 wake_time_s = min(due_time_s, notice_time_s, end_time_s)
