@@ -44,6 +44,9 @@ scheduler's window by Little's law, and they alternated.
 
 The first row is itself an overload, in which the frontends take about a core. No request was refused.
 
+**A slower machine misses the 70%.** One later run on 8 Ice Lake cores with busy neighbors gave 573 against 915 a second, which is 63%, and 429s at a p50 of 70 ms and a p99 of 10 s. It needed 20 s to work off
+the requests and connections of the first seconds, and then reached 75%.
+
 **What stands in the way of 200 ms at p99** is the requests that are admitted and shed later: about 1% in the steady state, and all of the first 3 s, before the queue counts as full.
 
 ## The Python client
