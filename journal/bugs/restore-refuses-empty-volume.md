@@ -1,4 +1,4 @@
-# `admin restore` refuses an empty store on a volume of its own
+# `admin restore` refused an empty store on a volume of its own
 
 **Found by** an independent tester, a model, with `restore_refuses_empty_mount_point`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The restore verifies a copy beside the store and renames it, so that no replica opens half of one. A rename cannot cross volumes or replace a mount point.
 
-**Open.** No fix was tried: moving single files needs another proof that the restore was complete. A replica with an empty store still catches up from its peers.
+**Fix.** The copy is verified in a directory on that volume, and its files then move up. The corruption marker exists for that time, so an interrupted move opens as corrupt and the replica catches up from its peers.
 
-**Test.** `test_backup_is_restored_onto_an_empty_volume` in `tests/replica/test_interrupted_copies.py` is expected to fail.
+**Tests.** `test_backup_is_restored_onto_an_empty_volume` and the next two in `tests/replica/test_interrupted_copies.py`. They use a symbolic link.

@@ -1,4 +1,4 @@
-# Scattered deletions can exceed erasure's 60 s (open)
+# Scattered deletions could exceed erasure's 60 s
 
 **Found by** the project's own measurements.
 
@@ -12,7 +12,6 @@ tiny files, a deletion took 14 ms of CPU time among 665 files and 34 ms among 11
 requests a minute, files of 1 MiB would number about 12,000 after a day. By extrapolation, a deletion would take as
 long as today's 0.2 s after about eight days, and longer from then on.
 
-**Why it is open.** A bound needs payloads in files that can be overwritten in place. That is a new store format with
-its own crash recovery, and snapshots could no longer be hard links. It was not attempted.
+**Fix.** Payloads move into [files that are zeroed in place](../payload-files.md).
 
-**Test.** `test_deletion_rewrites_at_most_a_mebibyte` in `tests/ledger/test_purge_cost.py`, which is expected to fail.
+**Test.** `test_deletion_rewrites_at_most_a_mebibyte` in `tests/ledger/test_purge_cost.py`.
