@@ -62,6 +62,30 @@ At 40 µs one loop of this machine carries 1,500,000 answers a minute with no ma
 Reads now compete only with the rounds, so they get 40 to 90% of the archive's loop instead of 15 to 60% of the gateway's. A new `GET` gets 429 once its tenant has 64 reads queued
 and the first has waited 250 ms. The count keeps a mere stall from rejecting, and the reads of a batch or a submission always wait.
 
-## Idle cost
+**It misses the aim of 5,000 a second, and I had expected it to pass.** `benchmarks.archive lookups` ran on one AMD EPYC machine of 32 cores, with 512 nodes, 100,000 answers and 30,000 submissions a minute, 6 s per rate from a cold cache.
 
-An idle process pays for its wakeups. Aligning the health check, the failure reports, the rate limits' poll and the pings took three gateways' main processes from 490 to 254 wakeups a second.
+| Offered a second | Answered | 429, and its median | Submissions |
+| --- | --- | --- | --- |
+| 5,000, two phases of one run | 35 and 45% | 66 and 55%, in about 30 ms | All, at a p50 of 0.85 to 0.87 s |
+| 8,000, two runs | 24 and 26% | 59 and 62%, in under 70 ms | 36 and 57% |
+| 12,000, two runs | 16 and 18% | 31 and 34%, in about 0.4 s | 18 and 23% |
+
+That is about 2,000 answers a second, as before, though the old figure is from another day and not an alternation. The rejection works at 5,000, where nothing times out. An archive's loop stayed at 0.5 to 0.6 cores, near the
+least share, so its slices were late: the nodes and the generators share the machine. It spent about 0.8 ms per answer, rounds included, because a short run mostly misses the cache. A miss reads two payloads from files, and
+rebuilds four trees. So the share was not the limit that I took it for. Next: read processes beside the archive, a larger cache with one copy of a batch's evidence, and rejecting only misses, since a hit costs less than its 429.
+
+## A lone request, and the idle cost
+
+Three runs of each version in alternation, on the same machine with 512 nodes and etcd. The new version has all other changes of the same time, too. Each run had 72 requests, and 5 s without any.
+
+| | 0.4.0 | New |
+| --- | --- | --- |
+| A lone request's p50, ms | 59.5, 58.0, 59.5 | 62.2, 63.2, 64.7 |
+| The operator's idle cores | 0.69, 0.78, 0.76 | 0.81, 0.78, 0.82 |
+| Of those, the gateways' main processes and archives | 0.15 to 0.17 | 0.20 |
+| The log members and their etcd | 0.25 to 0.27 | 0.30 to 0.33 |
+
+**Both miss their aims,** which are no slower and 0.6 cores. A request now makes three local hops: its lookup, its draw and its outcome. Skipping the lookup of an idle gateway is untried.
+
+An idle process pays for its wakeups. Aligning the health check, the failure reports, the rate limits' poll and the pings took three gateways' main processes from 490 to 254 wakeups a second, with 10 nodes.
+The log probably costs more because each archive has connections of its own, which get 20 heartbeats a second from every member. Reaching 0.6 needs fewer of those, and fewer idle rounds.
