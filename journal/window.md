@@ -53,8 +53,10 @@ Each row compares two variants of the version of its time. Only these ran on the
 | `backlog`, a minute | 133,600 | 133,800 |
 | `backlog-beside-interactive`: share of that; quiet p50, p99 | 81%; 385, 1,202 ms | 77%; 375, 1,017 |
 | `bursts`: the others' p99 | 910 ms | 761 to 855 |
-| `noisy-tenant`: the others' p99; in the first 5 s | 1,611; 2,202 ms | 1,482; 1,644 |
-| `light-overload`: p99 from 5 and 10 s after the overload | 2,800, 2,849 ms | 2,201, 2,163 |
+| `noisy-tenant`: the others' p99; in the first 5 s | 1,611; 2,202 ms | 1,260; 1,374 |
+| `light-overload`: p99 from 5 and 10 s after the overload | 2,800, 2,849 ms | 2,889, 2,886 |
+| The same on cores that are 30% faster | 1,818, 2,100 ms | 1,412, 1,468 |
+| 30,000 a minute from idle, against each of 11 strategies: the worst p99 of 5 s | | 350 ms |
 | `wide-area-peak`, p99 once the window has grown | 934 to 1,298 ms | 921 |
 | `long-texts`: a minute; quiet p99 | 19,700; 821 ms | 17,600; 751 (1,500 nodes) |
 
@@ -99,6 +101,7 @@ The eight modules of admission, batching and balancing still grew: from 1,378 li
 
 ## What remains
 
+- `light-overload` has no clean run with the pacing's final limit. Its one run certified almost nothing, on 8 cores of a machine with a load average of 118. The cause is not established.
 - **A backlog beside interactive requests.** On 8 cores, the script gave 65% of the throughput at an interactive p99 of 2.3 s,
   and 82% at 1.8 s with the previous executor. The totals were 1,029 and 938 a second, on a busy machine. Nodes that share cores cannot let a task go first, and each
   small batch costs 70 clauses, so 85% at 500 ms seems to need cheaper batches.
