@@ -156,3 +156,5 @@ Commit e193acb on 36 slower machines (the least CPU time of an answer is 8.0 ms,
 - A machine with two gateways sent over 3 Gbit/s, which filled 73% of its tunnel's core. Caches should relieve that, but 29% of their fetches missed.
 
 MiniLM at span 6, with 3 gateways and the nodes on 224 cores, collapsed at 30,000 a minute, a third of its limit of 88,000: 63% certified, 70 tasks per committee, and 480 honest members excluded.
+
+The next questions: do a window that allows for the gateway's own lag and balancing by response time end those rejections and MiniLM's collapse? And which role limits a small pool under rules version 4?
