@@ -27,6 +27,8 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 ## Scheduling and delivery
 
 - [Using the whole pool](whole-pool.md)
+- [The window on busy hosts](window.md)
+- [Recovery at the peak](recovery.md)
 - [What a node promises](node-backlog.md)
 - [One scheduler, and shared failure reports](scheduler.md)
 - [Scheduling under load](scheduling.md)
@@ -44,9 +46,12 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 
 - [The ledger's part of rules version 4](rules-version-4.md)
 - [The set of bound keys](key-set.md)
+- [Checkpoints](checkpoints.md)
+- [Payloads leave RocksDB](payload-files.md)
+- [Backups, audits, exports and erasure that cost what is new](incremental-history.md)
 - [Repeated work in the replicas and the log](ledger-loop.md)
 - [Does etcd carry the payloads at the ceiling?](log-throughput.md)
-- [The archive as its own process: plan](archive-process.md)
+- [The archive as its own process](archive-process.md)
 - [How gateways and signers replicate the ledger](replicas.md)
 - [The disk, catch-up time and CPU of a replica](replica-cost.md)
 - [The cost of a round, a catch-up, an audit and a large store](round-cost.md)
@@ -60,6 +65,9 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 ## Gateways and tenants
 
 - [The gateways' work per request](gateway-cpu.md)
+- [The CPU time of a gateway's data path](relay-cost.md)
+- [One message and one state for a group of texts](request-groups.md)
+- [A cheap 429](early-rejection.md)
 - [Frontend processes](frontends.md)
 - [Another HTTP server for the frontends](http-servers.md)
 - [Light gateways](light-gateways.md)
@@ -78,6 +86,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [Pretrained transformers in integers](transformers.md)
 - [RoBERTa, XLM-R, MPNet and arithmetic version 2](model-families.md)
 - [Pairs, windows and spans](model-inputs-and-outputs.md)
+- [The estimate of `venire plan --model`](sizing.md)
 
 ## Clients and reviews
 
@@ -86,6 +95,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [Contract review](review.md)
 - [Omitted text and guessed readings](omissions-and-guesses.md)
 - [Reviewing a room](rooms.md)
+- [Questions about whole contracts](questions.md)
 - [Redaction](redaction.md)
 - [Browser verifier](browser-verifier.md)
 
