@@ -19,7 +19,7 @@ from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.faults import FaultInjector
 from venire.feed.records import RateRecord, TokenHold
-from venire.gateway.admission import buckets, rate_limits
+from venire.gateway.admission import rate_limits
 from venire.gateway.admission.buckets import CAPACITY_US, SharedBuckets, StoredRecord
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.protocol.authorization import sign_tenants
@@ -238,11 +238,7 @@ def test_shutdown_costs_no_tokens():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_bursts_keep_to_the_limit_under_faults(seed, monkeypatch):
-    def record_lost_holds(record, tenant_ids):
-        lost_holds_us[record.time_us] = record.get_hold_us(TENANT.tenant_id)
-        return list_holds(record, tenant_ids)
-
+def test_bursts_keep_to_the_limit_under_faults(seed):
     async def send_bursts():
         for step in range(10**6):
             await asyncio.sleep(random.expovariate(5))
@@ -252,9 +248,6 @@ def test_bursts_keep_to_the_limit_under_faults(seed, monkeypatch):
                 start = random.choice((start_call, start_bulk_call))
                 start(cluster, request_ids, gateway=machine.name, wait_ms=0)
 
-    lost_holds_us, list_holds = {}, buckets.list_holds
-    for module in (buckets, rate_limits):
-        monkeypatch.setattr(module, "list_holds", record_lost_holds)
     fault_names = (
         "crash_replica",
         "pause_replica",
@@ -281,9 +274,7 @@ def test_bursts_keep_to_the_limit_under_faults(seed, monkeypatch):
         cluster.loop.run_for(1)
         assert cluster.loop.errors == []
         # The gateways' estimates of log time differ, by far less than the refill of one token.
-        assert (burst := compute_largest_burst(takes, 120)) <= 121
-        # The hold of a gateway that has failed counts as spent, so nobody gets its tokens.
-        assert burst + 120 * sum(lost_holds_us.values()) / CAPACITY_US >= 100
+        assert 100 <= compute_largest_burst(takes, 120) <= 121
 
 
 def test_lagging_clock_forgives_no_debt():
