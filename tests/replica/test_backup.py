@@ -72,6 +72,15 @@ def test_corrupt_backup_is_refused(config, backup_directory, pattern, damage):
     assert list(config.data_directory.iterdir()) == []
 
 
+@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("backup_directory", [3], indirect=True)
+def test_backup_with_a_corrupt_payload_file_is_refused(config, backup_directory, damage):
+    DAMAGES[damage](find_largest_file(backup_directory, "store/payloads/*"))
+    with pytest.raises(VenireError, match="is corrupt"):
+        restore_replica(config, backup_directory)
+    assert list(config.data_directory.iterdir()) == []
+
+
 def test_corrupt_store_yields_no_backup(release, tmp_path):
     snapshot = shutil.copytree(release / "signer-backup/store", tmp_path / "snapshot")
     flip_byte(find_largest_file(snapshot, "*.sst"))

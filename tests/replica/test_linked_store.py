@@ -1,5 +1,6 @@
 """Recovery of a corrupt store that is a symbolic link or a mount point."""
 
+import asyncio
 import errno
 import shutil
 from contextlib import closing
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.fixtures.archives import extract_version_1
+from venire.ledger.rocks import RocksStore
 from venire.protocol.policy import decode_genesis
 from venire.replica import recovery
 
@@ -22,9 +24,13 @@ def genesis(release):
     return decode_genesis(next(release.glob("cluster/**/genesis.json")).read_bytes())
 
 
-@pytest.fixture
-def volume(release, tmp_path):
+@pytest.fixture(params=[False, True], ids=["payload_rows", "payload_files"])
+def volume(request, release, tmp_path):
     directory = shutil.copytree(release / "signer-backup/store", tmp_path / "volume")
+    if request.param:
+        with closing(RocksStore(directory)) as store:
+            asyncio.run(store.purge_in_thread())
+        assert list(directory.glob("payloads/*"))
     (directory / "CURRENT").write_bytes(b"MANI")
     (directory / "notes.log").write_bytes(b"other")
     (tmp_path / "data").mkdir()
@@ -33,7 +39,12 @@ def volume(release, tmp_path):
 
 
 def read_tables(*directories):
-    return {path.name: path.read_bytes() for item in directories for path in item.glob("*.sst")}
+    return {
+        path.name: path.read_bytes()
+        for directory in directories
+        for pattern in ("*.sst", "payloads/*")
+        for path in directory.glob(pattern)
+    }
 
 
 def read_last_round(genesis, data_directory):
