@@ -14,6 +14,7 @@ from venire.ledger.ledger import Ledger
 from venire.protocol.api import EvictionProof, LogHead, Policies
 from venire.protocol.entries import Evict, EvictProven, redact_entry, redact_round
 
+LAGGING_DETAIL: Final = "this gateway is catching up or cannot reach the log; use another, or retry"
 # A barrier costs the network a round, so anonymous callers share a few per second.
 _BARRIER_INTERVAL_S: Final = 0.2
 
@@ -47,9 +48,7 @@ class PublicLog:
         except UnavailableError:
             # Only in an outage is a stale head the best that a caller can get.
             if self._follower.is_beacon_advancing():
-                raise UnavailableError(
-                    "this gateway is catching up or cannot reach the log; use another, or retry"
-                ) from None
+                raise UnavailableError(LAGGING_DETAIL) from None
             is_current = False
         header = self._follower.signed_header
         return LogHead(

@@ -60,6 +60,7 @@ def check_history(directory: Path, model_paths: Sequence[Path] = ()) -> Report:
     )
     last_round = max((body.round for body in observed.requests[0].bodies.values()), default=0)
     violations["log agreement"] = check_log_agreement(logs, last_round=last_round)
+    violations["log agreement"] += public_log.read_lag_errors(directory)
     tenant_ids = {request.calls[0].tenant_id for request in observed.requests}
     violations["log privacy"] = list(
         public_log.check_privacy(log_directory, [*map(str.encode, sessions), *tenant_ids])

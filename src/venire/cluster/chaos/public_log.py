@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Final
 
 from venire.analysis.audit.replay import audit_log
+from venire.archive.reads.public_log import LAGGING_DETAIL
 from venire.client.config import ClientConfig
 from venire.client.errors import GatewayError
 from venire.client.export import export_public_log
@@ -26,6 +27,7 @@ from venire.protocol.policy import decode_genesis
 from venire.protocol.requests import compute_request_key
 
 ANONYMOUS_LOG_NAME: Final = "anonymous-log"
+_LAG_ERRORS_NAME: Final = "lag-errors.txt"
 _BASE64_HASH_PATTERN: Final = re.compile(rb"[A-Za-z0-9+/]{43}=")
 
 
@@ -44,9 +46,17 @@ def export_logs(client: ClientConfig, directory: Path, *, auditor_key: str | Non
         errors = await asyncio.gather(*starmap(export_gateway_log, enumerate(client.gateway_urls)))
         if all(errors):
             raise ChaosError(f"no gateway exported the public log: {errors}")
+        lag_errors = [error for error in errors if error and LAGGING_DETAIL in error]
+        (directory / _LAG_ERRORS_NAME).write_text("\n".join(lag_errors))
         await export_log(client.gateway_urls, directory / ANONYMOUS_LOG_NAME)
 
     asyncio.run(export_all_logs())
+
+
+def read_lag_errors(directory: Path) -> list[str]:
+    """Return the error of each gateway that responded, but lagged and so exported no log."""
+    path = directory / _LAG_ERRORS_NAME
+    return path.read_text().splitlines() if path.exists() else []
 
 
 def list_log_directories(directory: Path) -> list[Path]:
