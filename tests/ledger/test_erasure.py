@@ -193,12 +193,16 @@ def test_catch_up_from_current_and_outdated_peers_gives_the_same_payloads(networ
 
 
 @pytest.mark.parametrize("is_flushed", [False, True])
-async def test_purge_removes_deleted_and_overwritten_payloads_from_every_file(tmp_path, is_flushed):
+@pytest.mark.parametrize("kept_size_bytes", [64, 4096], ids=["rewritten", "zeroed"])
+async def test_purge_removes_deleted_and_overwritten_payloads_from_every_file(
+    tmp_path, is_flushed, kept_size_bytes
+):
     def find_stored_keys():
         data = read_all_files(tmp_path)
         return [key for key, value in rows.items() if value in data]
 
-    rows = {b"y%d" % index: Random(index).randbytes(64) for index in range(5)}
+    rows = {b"y%d" % index: Random(index).randbytes(64) for index in range(4)}
+    rows[b"y4"] = Random(4).randbytes(kept_size_bytes)
     with closing(RocksStore(tmp_path)) as store:
         store.write(rows)
         if is_flushed:
