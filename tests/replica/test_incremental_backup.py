@@ -1,7 +1,7 @@
 """A backup copies only what has changed since the latest one, while the store keeps changing."""
 
 import os
-from contextlib import asynccontextmanager, closing, nullcontext
+from contextlib import ExitStack, asynccontextmanager, closing, nullcontext
 from random import Random
 
 import pytest
@@ -150,3 +150,21 @@ async def test_report_names_the_checkpoint_of_a_store_without_earlier_rounds(run
     tables.history_start[0] = HistoryStart(round=7)
     tables.buffer.flush()
     assert (await running.back_up("second")).checkpoint_round == 7
+
+
+async def test_backup_restores_after_a_power_loss(running, tmp_path, monkeypatch):
+    """The power loss truncates each file to its size at its last fsync."""
+
+    def record_fsync(descriptor):
+        status = os.fstat(descriptor)
+        synced_sizes_bytes[status.st_ino] = status.st_size
+        # An open file's inode number is not reused.
+        stack.callback(os.close, os.open(f"/dev/fd/{descriptor}", os.O_RDONLY))
+
+    synced_sizes_bytes = {}
+    with ExitStack() as stack, monkeypatch.context() as patches:
+        patches.setattr(os, "fsync", record_fsync)
+        await running.back_up("first")
+    for path in filter(os.path.isfile, tmp_path.glob("backups/first/**/*")):
+        os.truncate(path, synced_sizes_bytes.get(path.stat().st_ino, 0))
+    assert running.restore_rows("first") == running.rows

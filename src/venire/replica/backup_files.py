@@ -103,9 +103,13 @@ def list_data_files(store_directory: Path) -> dict[str, FileVersion]:
     return versions
 
 
-def _copy_file(source_path: Path, output_path: Path) -> None:
-    with shutil.copyfile(source_path, output_path).open("rb") as file:
+def _sync_file(path: Path) -> None:
+    with path.open("rb") as file:
         os.fsync(file.fileno())
+
+
+def _copy_file(source_path: Path, output_path: Path) -> None:
+    _sync_file(shutil.copyfile(source_path, output_path))
 
 
 def _compute_checksum(path: Path) -> str:
@@ -224,7 +228,10 @@ class StoreCopy:
             await asyncio.sleep(0)
         for directory in (self.directory / payload_table.DIRECTORY_NAME, self.directory):
             sync_directory(directory)
-        # Those include the settings that rocksdict writes even into a read-only database.
-        other_paths = (path for path in self.directory.iterdir() if path.suffix != ".sst")
-        checksums = {path.name: _compute_checksum(path) for path in other_paths if path.is_file()}
+        checksums = {}
+        for path in self.directory.iterdir():
+            if path.suffix != ".sst" and path.is_file():
+                # rocksdict writes its settings even into a read-only database, without an fsync.
+                _sync_file(path)
+                checksums[path.name] = _compute_checksum(path)
         return Manifest(3, checksums | self._checksums, self._checked_name)
