@@ -181,3 +181,14 @@ async def test_export_for_answers_names_a_foreign_or_future_one(network, tmp_pat
 def test_file_without_replies_is_refused(content, cause):
     with pytest.raises(VerificationError, match=cause):
         read_required_epochs(BytesIO(content))
+
+
+async def test_export_for_answers_leaves_no_short_page_below_the_manifest(network, tmp_path):
+    """A later export skips each existing page that the manifest covers."""
+    network.add_nodes(1)
+    async with serve_gateways(network, 1) as [gateway]:
+        manifest = await export_public_log(gateway.url, tmp_path)
+        public_log.EPOCHS.get_page_path(tmp_path, 0).unlink()
+        await export_public_log(gateway.url, tmp_path, required_epochs={0: manifest.network_id})
+        await export_public_log(gateway.url, tmp_path)
+    assert all(map(public_log.create_epoch_loader(tmp_path), range(manifest.epoch + 1)))

@@ -133,7 +133,7 @@ async def _update_export(
             )
         export_pages = partial(_export_pages, endpoints, output_directory, file_mode=mode)
         if required_epochs is not None:
-            await export_pages(EPOCHS, _list_required_pages(required_epochs, head))
+            await export_pages(EPOCHS, _list_required_pages(required_epochs, head, previous.epoch))
             return previous
         pages = _iterate_missing_pages(output_directory, EPOCHS, head.epoch, previous.epoch)
         manifest = replace(previous, is_current=False)
@@ -148,7 +148,9 @@ async def _update_export(
     return write_manifest(replace(manifest, is_current=head.is_current))
 
 
-def _list_required_pages(required_epochs: Mapping[int, bytes], head: LogHead) -> list[range]:
+def _list_required_pages(
+    required_epochs: Mapping[int, bytes], head: LogHead, last_exported_epoch: int
+) -> list[range]:
     pages = {}
     for epoch, network_id in sorted(required_epochs.items()):
         if network_id != head.network_id:
@@ -159,7 +161,9 @@ def _list_required_pages(required_epochs: Mapping[int, bytes], head: LogHead) ->
         if epoch > head.epoch:
             raise PublicLogError(f"an answer needs {epoch=}, but the log ends at {head.epoch}")
         numbers = list_required_epochs(epoch)
-        pages[numbers.start] = numbers
+        # A later export skips an existing page through `last_exported_epoch`.
+        stop = min(last_exported_epoch + 1, head.epoch + 1, numbers.start + EPOCHS.page_size)
+        pages[numbers.start] = range(numbers.start, max(numbers.stop, stop))
     return list(pages.values())
 
 
