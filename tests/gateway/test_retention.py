@@ -174,3 +174,19 @@ def test_long_erasure_delays_no_retention(use_small_chunks, monkeypatch, request
     assert not is_erased() and not read_erased_mask(cluster, positions[-1])
     assert cluster.loop.run_until(is_erased, timeout_s=60)
     assert {read_erased_mask(cluster, position) for position in positions} == {0b01}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the open chunk keeps the masks of erased payloads"
+)
+def test_index_names_no_tenant_of_a_wholly_erased_batch(use_small_chunks, cluster):
+    tenants = create_tenants([None, None])
+    position = bind_requests(cluster, tenants[1:])
+    cluster.loop.run_for(2)
+    assert cluster.loop.run_until(erase_tenant(cluster, tenants, 1), timeout_s=10)
+    bind_history(cluster, tenants[:1], payload_count=8)
+    cluster.loop.run_for(60)
+    ledger = cluster.archives[cluster.machines["gateway-1"].process].follower.ledger
+    index = tenant_index.TenantIndex(ledger, Keyring(cluster.keys.gateway_secret, bytes))
+    assert ledger.tables.payloads.get(position) is None
+    assert index.read_masks(index.find_chunk_end(position), tenants[1].tenant_id) == []

@@ -196,3 +196,19 @@ async def test_short_scan_passes_no_distant_tombstone(tmp_path):
         with patch.object(table := store._payloads, "_scan_rows", wraps=table._scan_rows) as scan:
             assert next(store.scan(b"y", b"z")) == min(rows.items())
         scan.assert_called_once_with(b"y", encode_key(3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RocksDB only logs a failed unlink")
+async def test_purge_removes_a_table_file_whose_unlink_failed(tmp_path):
+    """Writing the replaced table files back leaves the state that an EIO from unlink does."""
+    with closing(RocksStore(tmp_path)) as store:
+        store.write(rows := build_rows(range(3)))
+        store._flush_memtables()
+        contents = {path: path.read_bytes() for path in tmp_path.glob("*.sst")}
+        store.write({encode_key(1): None})
+        await store.purge_in_thread()
+        for path, content in contents.items():
+            if not path.exists():
+                path.write_bytes(content)
+        await store.purge_in_thread()
+        assert rows[encode_key(1)] not in read_all_files(tmp_path)
