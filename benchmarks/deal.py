@@ -38,6 +38,7 @@ from venire.cluster.bench.texts import derive_text, load_texts
 from venire.cluster.launcher import LocalCluster
 from venire.model.weights import DEFAULT_MODEL_PATH
 from venire.protocol.api import parse_tenant_id
+from venire.protocol.limits import RULES_VERSION
 
 PROBE_CALL_SIZE = 500
 # An answer takes about 600 bytes of output, so these are a quarter and a half of the job.
@@ -163,6 +164,7 @@ def check_billing(deal, billed_count, report):
 @click.option("--interactive-rate", default=6_000.0)
 @click.option("--dishonest", "dishonest_share", default=0.2)
 @click.option("--strategy", default="withhold")
+@click.option("--rules-version", default=RULES_VERSION)
 @bench_options.add_texts_option
 @bench_options.add_fault_options
 def main(

@@ -34,3 +34,8 @@ threads, so the cause is a guess: a pinned core shares its physical one.
 
 The aim of 30 minutes is missed on that machine: installation and linters take 1, the tests 9, the other fault tests 5.5 and the scenarios 22. No window's latencies have been
 compared with a serial run on an idle machine. Three lanes are untried.
+
+## With the archive's process
+
+`single-failure` failed once with nothing else on its 30 cores: two delays were 2.02 and 1.51 s, of an allowed 1.5. For 32 s every request was slow, and even the probes of idle processes took
+three to five times as long, so I suspect the host. Its steal was not recorded. A second run, on 8 cores beside three other scenarios, had at most 1.24 s. Nothing was changed between them.

@@ -158,3 +158,76 @@ Commit e193acb on 36 slower machines (the least CPU time of an answer is 8.0 ms,
 MiniLM at span 6, with 3 gateways and the nodes on 224 cores, collapsed at 30,000 a minute, a third of its limit of 88,000: 63% certified, 70 tasks per committee, and 480 honest members excluded.
 
 The next questions: do a window that allows for the gateway's own lag and balancing by response time end those rejections and MiniLM's collapse? And which role limits a small pool under rules version 4?
+
+### Busy hosts
+
+On 36 machines of the slower kind, at 400,000 a minute with the generators apart. One run each. The hosts took 40 to 69% of several machines, so the rows compare poorly.
+
+| Version | Cores stolen | Certified | Goodput | Tasks per committee | Requests per batch |
+| --- | --- | --- | --- | --- | --- |
+| A first [window by Little's law](window.md) | 30 | 54% | 227,000 | 51.6 | 99 |
+| The same, never below three full batches | 35 | 81% | 316,000 | 41.1 | 226 |
+| 718f967 | 40 | 70% | Not reported | | 221 |
+| 83b1074, whose window ignores the log's delay | 64 | 42% | 184,000 | 44.8 | 164 |
+
+A small window makes small batches, which cause skips, which enlarge the committees. The final window therefore tolerates more delay below three full batches. It has not run on such hosts.
+
+### Quiet hosts
+
+On 36 machines whose least CPU time per answer is 5.1 ms, with 10 to 25 cores stolen. Twelve light gateways shared six machines, the generators had two, and the nodes twenty. One run of 25 s each.
+
+| Offered a minute | 718f967: certified %; p50, p99 ms | Now | Commit |
+| --- | --- | --- | --- |
+| 300,000 | 100; 511, 1,228 | 100; 472, 1,390 | 039dfcb |
+| 500,000 | 100; 783, 1,555 | 100; 627, 1,186 | 039dfcb |
+| 620,000 | 99.9; 2,475, 7,650 | 99.4; 2,821, 11,974 | b928350, before a rebase |
+| 800,000 | 75; 3,898 | 79; 2,801 | The same |
+
+| On the same machines | Result |
+| --- | --- |
+| MiniLM at 30,000 a minute | All certified, p99 828 ms, 43 tasks per committee. Its collapse was on machines of half the speed, where 30,000 is a third of the limit. |
+| MiniLM at 55,000, a third of the limit here | All certified, p99 5.7 s, 49 tasks. The node machines were 3% idle, so the tasks and the engine are the limit. |
+| Rules version 4, 128 nodes, span 6, bulk calls | All of 1,016,000 a minute for 15 s, p99 811 ms. A signer's loop used 0.53 cores and an archive's 0.62. |
+
+Before batches kept their order of admission, that small pool gave 731,000 a minute on the busy hosts: a shuffled batch cost every replica one outcome run per request.
+
+## One gateway per machine
+
+Both versions stopped near 620,000 a minute with a third of the node machines' time idle, and a check's last vote came 540 ms after its median one. A batch of 250 sends 60 MB at once, so I suspected the tunnel of
+a machine with two gateways. The same machines then ran 20 light gateways, each beside 137 nodes, and six machines with only nodes. The runs are in their order.
+
+| Version | Offered a minute | Certified, % | p50, p99 ms | Cores stolen |
+| --- | --- | --- | --- | --- |
+| b928350, before a rebase | 500,000; then 700,000 | 100; 100 | 537, 1,266; 588, 1,338 | 20; 15 |
+| 718f967 | 700,000 † | 97.5 | 1,979, rejected | 17 |
+| fb790db | 700,000; then 850,000 † | 100; 98.6 | 777, 3,449; 850, rejected | 20; 14 |
+| 718f967 | 700,000 †; then 850,000 † | 100; 88.6 | 920, 2,975; 2,303, rejected | 15; 11 |
+| fb790db, for 5 minutes | 600,000 | 100 | 570, 1,707 | 16 |
+
+† The generator lagged by over 50 ms, which the report marks as invalid.
+
+The layout alone raised the saturation from about 620,000 to 820,000 a minute, and cut a full batch's execution from 351 ms to 80. The code's own gain is about a tenth, from one pair of runs.
+
+The table for the run of 5 minutes, whose 3,105,726 answers were all verified and recomputed:
+
+| | |
+| --- | --- |
+| The limit, at 5.14 ms per answer on 240 usable cores | 2,800,000 a minute; **21%** of it was offered and reached |
+| A request, p50, p99; the worst 5 s | 570, 1,707; 3,939 ms |
+| Queue; execute; draw, ms for half / 90% / 99% of the batches | 157 / 242 / 340; 66 / 114 / 256; 62 / 125 / 210 |
+| Check: half of the votes; 90%; the last one needed | 55 / 93 / 177; 87 / 147 / 282; 130 / 228 / 462 |
+| Verify; settle | 3 / 9 / 27; 81 / 143 / 234 |
+| CPU ms per answer: nodes; operator | 7.7; 3.1 |
+| Tasks per committee, with 2 workers | 42.2 |
+
+| % of the machines' time | Computing | Kernel | Disk | Stolen | Waiting |
+| --- | --- | --- | --- | --- | --- |
+| A light gateway and nodes | 41 | 16 | 0 | 7 | 36, for tasks |
+| Nodes | 47 | 13 | 0 | 5 | 35, for tasks |
+| A log member and a signer | 41 | 15 | 1 | 4 | 38, for entries |
+| A ledger gateway | 25 | 16 | 0 | 6 | 53, for rounds |
+
+In the slowest tenth of the batches every stage but the queue took about twice as long, and 29% got their last vote from an extension. The slowest seconds lie between 197 and 215 s. I did not find their cause.
+
+**What stands in the way of a p99 of 1 s:** the pacing of 20 gateways, which is the longest stage, and those slow seconds. **Of half the limit:** an answer costs 10.8 CPU ms against 5.14, so even full machines would reach
+only 47%. The operator takes 3.1 of that, and 42 tasks against 34 explain 1.5.
