@@ -212,7 +212,7 @@ The table for the run of 5 minutes, whose 3,105,726 answers were all verified an
 
 | | |
 | --- | --- |
-| The limit, at 5.14 ms per answer on 240 usable cores | 2,800,000 a minute; **21%** of it was offered and reached |
+| The limit, at 5.14 ms per answer on 240 usable cores | 2,820,000 a minute; **21%** of it was offered and reached |
 | A request, p50, p99; the worst 5 s | 570, 1,707; 3,939 ms |
 | Queue; execute; draw, ms for half / 90% / 99% of the batches | 157 / 242 / 340; 66 / 114 / 256; 62 / 125 / 210 |
 | Check: half of the votes; 90%; the last one needed | 55 / 93 / 177; 87 / 147 / 282; 130 / 228 / 462 |
