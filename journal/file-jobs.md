@@ -80,3 +80,28 @@ Our first figures, 0.17 to 0.24 ms, were wrong. The file repeated 100,000 answer
 | `gzip`, level 1 | 1,130 | 44 to 50 |
 
 Many HTTP libraries ask for gzip by default, so the operator now pays its time for them. We kept it, because not every client has zstd.
+
+## A whole deal
+
+`python -m benchmarks.deal DIRECTORY --records 5700000 --nodes 12 --dishonest 0 --paused 0 --churn 0 --rules-version 4 --probe-rate 750000 --probe-rate 1000000 --probe-duration 12`,
+with CUAD's clauses, at commit 8e0add6 on one 32-core EPYC machine with VNNI. One run. Rules version 4 let the signers drop their rounds, which the disk needed.
+
+| | Measured | Aim |
+| --- | --- | --- |
+| Certified, billed and recomputed, with one kill of the client and one of a gateway | 5,700,000 each | Once each |
+| The whole job | 663 s: 516,000 a minute, or **67%** of the best probe's 766,000 | 85% |
+| While certifying, in one sample | 11,800 a second, or 93% | |
+| 6,000 interactive requests a minute, for the first 447 s | All certified; p50 969 ms, **p99 1,426** | 500 |
+| The resumed client's memory | **538 MB** | 500 |
+| Output | 443 bytes per answer | 1,000 |
+| `venire verify` | 47 s, in 1.9 GB | 180 s |
+
+The job loses its share before it submits: each of the two clients reads all records, and the second then verifies and matches the saved replies. The network idles meanwhile. A resumption
+that submitted the remaining records first would hide most of that.
+
+The interactive requests wait in the stage `verify`, whose median was 498 ms, against 3 ms in every run on many machines. The gateways' verifier processes used only 0.6 cores in all, and a third of the machine was idle. I did not find the cause.
+
+Two runs failed:
+
+- An earlier one certified all 5,700,000 too, but the kernel then killed a gateway for lack of memory, before the billing was read. I had left 4,000 nodes of another network running on that machine.
+- A million clauses on 4,000 nodes under the standard fault mix had reached 708,000 when my limit of 880 s ended the run. That 32-core machine's probe gave only 66,000 a minute, and the job's last samples were 54,000 to 56,000.
