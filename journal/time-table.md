@@ -231,3 +231,7 @@ In the slowest tenth of the batches every stage but the queue took about twice a
 
 **What stands in the way of a p99 of 1 s:** the pacing of 20 gateways, which is the longest stage, and those slow seconds. **Of half the limit:** an answer costs 10.8 CPU ms against 5.14, so even full machines would reach
 only 47%. The operator takes 3.1 of that, and 42 tasks against 34 explain 1.5.
+
+## Rules version 4 at full size
+
+The questions: which process limits a small pool at 1,500,000 a minute, and the main job at 700,000? Does version 4 change the main job's table? And do fewer gateways shorten its queue?
