@@ -32,6 +32,9 @@ MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
 # 50 ms. The parent reads its sockets between ticks, so its own stall counts as one tick at most.
 CHILD_TIMEOUT_TICK_COUNT: Final = 6
 CHILD_TICK_INTERVAL_S: Final = 0.1
+# The most jobs that an idle child gets at once. With 1, it would finish only one job per iteration
+# of a busy parent's loop.
+_MAX_DISPATCH_COUNT: Final = 16
 # A paused child misses the oldest broadcasts beyond this many.
 _MAX_BROADCAST_COUNT: Final = 4096
 # A child keeps the last epochs that it was sent, so that a job need not carry a roster.
@@ -124,14 +127,15 @@ class _Child(FrameConnection):
             max_buffer_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
         )
         self._handle_idle = handle_idle
-        self.job: _Job | None = None
+        self.started_jobs: deque[_Job] = deque()  # The child answers in this order.
         self.own_jobs: deque[_Job] = deque(maxlen=_MAX_BROADCAST_COUNT)
         self.job_tick_count = 0
         # Mirrors the child's `_epochs`, and keeps their IDs from being reused.
         self._epochs: deque[Epoch] = deque(maxlen=_CACHED_EPOCH_COUNT)
 
     def start_job(self, job: _Job) -> None:
-        self.job, self.job_tick_count = job, 0
+        self.started_jobs.append(job)
+        self.job_tick_count = 0
         if (epoch := job.epoch) and epoch not in self._epochs:
             self._epochs.append(epoch)
             arguments = (id(epoch), epoch.number, epoch.keys_by_index, epoch.policy)
@@ -143,12 +147,12 @@ class _Child(FrameConnection):
             self.transport.writelines([sum(map(len, parts)).to_bytes(4), *parts])
 
     def is_responsive(self) -> bool:
-        return self.job is None or self.job_tick_count <= CHILD_TIMEOUT_TICK_COUNT
+        return not self.started_jobs or self.job_tick_count <= CHILD_TIMEOUT_TICK_COUNT
 
     def handle_frame(self, payload: bytes | memoryview) -> None:
-        job, self.job = self.job, None
-        if job is not None:
-            _, _, future, discard_result = job
+        if self.started_jobs:
+            _, _, future, discard_result = self.started_jobs.popleft()
+            self.job_tick_count = 0
             if not future.done():
                 future.set_result(pickle.loads(payload))
             elif discard_result:
@@ -202,12 +206,12 @@ class ProcessPool:
             self._enqueue_job(child.own_jobs, function, arguments)
 
     def _check_child(self, child: _Child) -> None:
-        """Ping an idle child, and queue the job of a hung one again for the other children."""
+        """Ping an idle child, and queue the jobs of a hung one again for the other children."""
         child.job_tick_count += 1
-        if child.job is None and child.job_tick_count > CHILD_TIMEOUT_TICK_COUNT:
+        if not child.started_jobs and child.job_tick_count > CHILD_TIMEOUT_TICK_COUNT:
             self._enqueue_job(child.own_jobs, int, ())
-        elif child.job and child.job_tick_count == CHILD_TIMEOUT_TICK_COUNT + 1:
-            self._jobs.appendleft(child.job)
+        elif child.job_tick_count == CHILD_TIMEOUT_TICK_COUNT + 1:
+            self._jobs.extendleft(reversed(child.started_jobs))
 
     def _enqueue_job(
         self,
@@ -226,6 +230,8 @@ class ProcessPool:
 
     def _dispatch_jobs(self) -> None:
         for child in self._children:
-            while child.job is None and (jobs := self._jobs or child.own_jobs):
-                if not (job := jobs.popleft()).future.done():
-                    child.start_job(job)
+            while not child.started_jobs and (jobs := self._jobs or child.own_jobs):
+                equal_share = len(self._jobs) // len(self._children)
+                for _ in range(min(max(equal_share, 1), _MAX_DISPATCH_COUNT)):
+                    if not (job := jobs.popleft()).future.done():
+                        child.start_job(job)
