@@ -20,6 +20,7 @@ from venire.gateway.executor.check import Check
 from venire.gateway.executor.delays import Stage
 from venire.gateway.executor.effects import Effect
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord
+from venire.gateway.executor.optimism import OptimisticMode
 from venire.gateway.executor.pipeline import Pipeline, SpanClaim
 from venire.gateway.executor.scheduler import BatchPlan, Scheduler
 from venire.gateway.executor.workers import WorkerPool
@@ -60,7 +61,8 @@ class _Commit:
     worker_signatures: tuple[bytes, ...]
     excluded: bytes
     commit_time_ms: float
-    are_claims_verified: bool = False
+    are_claims_verified: bool = False  # Also true if `skipped_job` is set.
+    skipped_job: effects.RunJob | None = None
     randomness: bytes = b""
     draw_position: int = 0
     worker_indices: tuple[int, ...] = ()
@@ -81,6 +83,7 @@ class Batch:
         task_ids: Iterator[int],
         scheduler: Scheduler,
         detector: FailureDetector,
+        optimism: OptimisticMode,
         worker_pools: Mapping[int, WorkerPool],
     ) -> None:
         """`task_ids` yields the IDs of its tasks and jobs. `worker_pools` is keyed by segment."""
@@ -93,6 +96,7 @@ class Batch:
         self._task_ids = task_ids
         self._scheduler = scheduler
         self._detector = detector
+        self._optimism = optimism
         self._worker_pools = worker_pools
         self._spans = epoch.policy.list_committee_segments(self.model_id)
         manifest, span = epoch.manifests[self.model_id], len(self._spans[0])
@@ -282,8 +286,9 @@ class Batch:
         if not (commit and self._is_undecided(commit, check)):
             return []
         results = check.examine_vote(vote, now_ms)
-        if results and all(check.quorum_ranks for check in commit.checks):
+        if (results or check.skipped_job) and all(check.quorum_ranks for check in commit.checks):
             self._record_check_time(commit, now_ms)
+            results += self._settle(commit, epoch, now_ms) if check.contradiction is None else []
         if check.contradiction is None:
             return results
         self._pipeline.establish_execution(check.contradiction)
@@ -301,7 +306,7 @@ class Batch:
                 return []
             self._progress_time_ms = now_ms
             return check.handle_verdict(result, now_ms) or self._settle(commit, epoch, now_ms)
-        if commit is None or commit.job_id != job_id or self.is_closed:
+        if commit is None or commit.job_id != job_id or (self.is_closed and not result):
             return []
         if not result:
             commit.are_claims_verified = True
@@ -313,6 +318,15 @@ class Batch:
             self._detector.quarantine_node(claim.worker, now_ms)
         self._commit = None
         return self.advance(epoch, now_ms)
+
+    def handle_rejection(self, now_ms: float) -> list[Effect]:
+        """Return the skipped jobs, which find the sender of any invalid signature."""
+        if (commit := self._commit) is None:
+            return []
+        jobs = [commit.skipped_job, *(check.skipped_job for check in commit.checks)]
+        if any(jobs):
+            self._optimism.record_rejection(now_ms)
+        return list(filter(None, jobs))
 
     def handle_draw(self, draw_round: SignedHeader, epoch: Epoch, now_ms: float) -> list[Effect]:
         """Start the checks. `epoch` is the one that `draw_round` pins."""
@@ -346,6 +360,7 @@ class Batch:
                 congestion=min(self._scheduler.delays.load, 1.0),
                 overlap_count=self._scheduler.count_overlapping_batches(),
                 detector=self._detector,
+                optimism=self._optimism,
             )
             self._checks[check.task.task_id] = check
             commit.checks.append(check)
@@ -515,13 +530,16 @@ class Batch:
             ((worker.public_key,), execution.compute_message(identity.network_id, None), signature)
             for worker, execution, signature in segments
         ]
-        return [
-            effects.AppendEntry(
-                build_commit(commitment, gateway=identity.name, policy=epoch.policy)
-            ),
-            # The signatures are verified during the draw, since they are almost always valid.
-            effects.RunJob(commit.job_id, find_invalid_statements, (statements,)),
-        ]
+        entry = build_commit(commitment, gateway=identity.name, policy=epoch.policy)
+        # The signatures are verified during the draw, since they are almost always valid.
+        job = effects.RunJob(commit.job_id, find_invalid_statements, (statements,))
+        # Only a sum has shown that each of them is a point.
+        if len(signatures) == 1 and self._optimism.may_skip_verification(
+            [claim.worker for claim in claims], reference_ms=self.plan.reference_ms, now_ms=now_ms
+        ):
+            commit.are_claims_verified, commit.skipped_job = True, job
+            return [effects.AppendEntry(entry)]
+        return [effects.AppendEntry(entry), job]
 
     def _settle(self, commit: _Commit, epoch: Epoch, now_ms: float) -> list[Effect]:
         """Settle if every committee has its quorum and the workers' signatures are valid."""

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 from typing import Final, TypeGuard
@@ -11,8 +12,11 @@ from msgspec.structs import replace
 from venire.gateway.executor import latency
 from venire.gateway.executor.effects import CancelTask, Effect, LastVote, RunJob, SendTask
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord, NodeState
+from venire.gateway.executor.optimism import OptimisticMode
 from venire.gateway.executor.signatures import aggregate_votes
+from venire.protocol.bls import aggregate_signatures
 from venire.protocol.eligibility import EligibleSet
+from venire.protocol.errors import InvalidPointError
 from venire.protocol.evidence import Execution
 from venire.protocol.limits import DISHONEST_DIVISOR
 from venire.protocol.messages import (
@@ -73,6 +77,7 @@ class Check:
         congestion: float,
         overlap_count: float,
         detector: FailureDetector,
+        optimism: OptimisticMode,
     ) -> None:
         """`congestion` is the queueing delay as a share of its target, up to 1.
 
@@ -94,6 +99,7 @@ class Check:
         )
         self._congestion = congestion
         self._detector = detector
+        self._optimism = optimism
         self._ranking = eligible.rank_committee(task.draw, task.segment_index)
         self._ranks: dict[NodeRecord, int] = {}
         self._round_trip_count = latency.count_round_trips(sum(map(len, task.inputs)))
@@ -128,6 +134,7 @@ class Check:
         self.quorum_ranks: Sequence[int] = ()
         self.quorum_time_ms = 0.0
         self.aggregate: bytes | None = None
+        self.skipped_job: RunJob | None = None  # Set if `aggregate` is unverified.
         self.contradiction: Execution | None = None
 
     def is_awaiting_replies(self) -> bool:
@@ -319,6 +326,7 @@ class Check:
         """Take the verified aggregate, or else the keys of the voters that were rejected."""
         if isinstance(result, bytes):
             self.aggregate = result
+            self._optimism.proven_nodes.update(self._quorum_signers or ())
             # The quorum is verified, so the others are wrong, and need not wait for an eviction.
             for roots, votes in self._votes.items():
                 if roots != self._claimed_roots:
@@ -538,4 +546,12 @@ class Check:
             [(node.public_key, votes[node]) for node in self._quorum_signers],
             [(node.public_key, votes[node]) for node in self._job_voters],
         )
-        return [RunJob(self.task.task_id, aggregate_votes, arguments)]
+        job = RunJob(self.task.task_id, aggregate_votes, arguments)
+        if (len(self._votes) == 1 and not self._searched) and self._optimism.may_skip_verification(
+            self._quorum_signers, reference_ms=self._reference_ms, now_ms=now_ms
+        ):
+            with suppress(InvalidPointError):
+                self.aggregate = aggregate_signatures(map(votes.__getitem__, self._quorum_signers))
+                self.skipped_job = job
+                return []
+        return [job]

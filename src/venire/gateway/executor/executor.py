@@ -27,6 +27,7 @@ from venire.gateway.executor.effects import (
 )
 from venire.gateway.executor.failure_detector import FailureDetector
 from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_ttl_ms
+from venire.gateway.executor.optimism import OptimisticMode
 from venire.gateway.executor.pings import PING_INTERVAL_MS, Pinger
 from venire.gateway.executor.scheduler import Scheduler
 from venire.gateway.executor.signatures import find_valid_eviction
@@ -67,6 +68,7 @@ class Executor:
         self.has_handled_round = False
         self._random = random
         self.detector = FailureDetector(epoch)
+        self._optimism = OptimisticMode()
         self._pinger = Pinger(self.detector, now_ms)
         self.scheduler = Scheduler(epoch, self.detector.loads)
         # By model ID, and by the first segment of a span.
@@ -232,6 +234,7 @@ class Executor:
                 task_ids=count(batch_id << _BATCH_ID_SHIFT),
                 scheduler=self.scheduler,
                 detector=self.detector,
+                optimism=self._optimism,
                 worker_pools=self._worker_pools[plan.requests[0].model_id],
             )
             self._timed_batches[batch] = None
@@ -308,6 +311,7 @@ class Executor:
             announcement = replace(self._announcements[batch], is_settled=True)
             self._close_batch(batch, now_ms)
             return [report, AnnounceBatch(announcement)]
+        jobs = batch.handle_rejection(now_ms) if isinstance(logged.entry, Settle) else []
         if not batch.is_needed():
             self._close_batch(batch, now_ms)
         elif not batch.is_drawn() and not batch.is_allowed(summary.epoch):
@@ -321,7 +325,7 @@ class Executor:
         elif isinstance(logged.entry, Settle) or not batch.is_drawn():
             # The rejection of a copy of a drawn commit, which any signer can append, is ignored.
             self._abandon_batch(batch, now_ms)
-        return []
+        return jobs
 
     def _collect_evictions(self, batch: Batch, now_ms: float) -> None:
         for proof in batch.collect_evictions():

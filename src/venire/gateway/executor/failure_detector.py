@@ -72,7 +72,7 @@ class _Timeout:
     timeout_ms: float
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(slots=True, weakref_slot=True, eq=False)
 class NodeRecord:
     """Read-only outside this module."""
 
