@@ -7,8 +7,8 @@ import pytest
 from tests.simulation.storage import LOG_NAME
 from venire.archive.erasure import tenant_index, tenant_sweep
 from venire.protocol.authorization import sign_tenants
-from venire.protocol.entries import Accept, encode_record, hash_payload
-from venire.protocol.payloads import hash_items
+from venire.protocol.entries import Accept, Erase, ErasureTarget, encode_record, hash_payload
+from venire.protocol.payloads import encode_mask, hash_items
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import Tenant, encrypt_tenants
 
@@ -176,9 +176,24 @@ def test_long_erasure_delays_no_retention(use_small_chunks, monkeypatch, request
     assert {read_erased_mask(cluster, position) for position in positions} == {0b01}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the open chunk keeps the masks of erased payloads"
-)
+def test_index_forgets_a_batch_that_is_erased_after_its_chunk_has_ended(use_small_chunks, cluster):
+    tenants = create_tenants([None, None])
+    first, second = bind_requests(cluster, tenants), bind_requests(cluster, tenants[:1])
+    bind_history(cluster, tenants[:1], payload_count=8)
+    cluster.loop.run_for(2)
+    ledger = cluster.archives[cluster.machines["gateway-1"].process].follower.ledger
+    index = tenant_index.TenantIndex(ledger, Keyring(cluster.keys.gateway_secret, bytes))
+    chunk_end = index.find_chunk_end(first)
+    assert index.read_masks(chunk_end, tenants[1].tenant_id) == [(first, 0b10)]
+    targets = (ErasureTarget(first, encode_mask(0b11)),)
+    erasure = Erase(gateway="gateway-1", nonce=bytes(32), targets=targets)
+    cluster.log.append_record(encode_record(erasure))
+    cluster.loop.run_for(3)
+    assert index.read_masks(chunk_end, tenants[1].tenant_id) == []
+    assert index.read_masks(chunk_end, tenants[0].tenant_id)[0] == (second, 0b1)
+    assert ledger.tables.erased_accepts.list_keys() == []
+
+
 def test_index_names_no_tenant_of_a_wholly_erased_batch(use_small_chunks, cluster):
     tenants = create_tenants([None, None])
     position = bind_requests(cluster, tenants[1:])

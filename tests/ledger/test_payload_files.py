@@ -198,7 +198,20 @@ async def test_short_scan_passes_no_distant_tombstone(tmp_path):
         scan.assert_called_once_with(b"y", encode_key(3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RocksDB only logs a failed unlink")
+async def test_purge_fails_if_rocksdb_logs_a_failed_unlink(tmp_path):
+    """RocksDB 9.8 has logged this line for a file with the immutable attribute."""
+    with closing(RocksStore(tmp_path)) as store:
+        await store.purge_in_thread()
+        log_copy = (tmp_path / "LOG").rename(tmp_path / "LOG.old.1").read_text()
+        line = (
+            "[ERROR] [db/db_impl/db_impl_files.cc:400] [JOB 3] Failed to delete /000001.sst type=2"
+        )
+        (tmp_path / "LOG").write_text(f"{log_copy}{line}\n")
+        with pytest.raises(IncompletePurgeError, match=r"Failed to delete /000001\.sst"):
+            await store.purge_in_thread()
+        await store.purge_in_thread()
+
+
 async def test_purge_removes_a_table_file_whose_unlink_failed(tmp_path):
     """Writing the replaced table files back leaves the state that an EIO from unlink does."""
     with closing(RocksStore(tmp_path)) as store:

@@ -3,6 +3,7 @@
 import os
 from contextlib import ExitStack, asynccontextmanager, closing, nullcontext
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
@@ -84,18 +85,28 @@ async def test_full_backup_shares_no_file(running, tmp_path):
     assert {path.stat().st_nlink for path in paths} == {1}
 
 
-async def test_damage_to_an_earlier_backup_does_not_reach_the_next(running, tmp_path, monkeypatch):
-    """Each backup reads one linked file again. The damage keeps the file's size and time."""
-    monkeypatch.setattr(backup_files, "_MIN_CHECKED_SIZE_BYTES", 1)
-    await running.back_up("0")
-    status = (path := max(tmp_path.glob("backups/0/store/payloads/*"))).stat()
-    flip_byte(path)
-    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-    damaged_names = []
-    for index in range(1, 14):
-        damaged_names += [item.name for item in (await running.back_up(str(index))).damaged_paths]
-    assert damaged_names == [path.name]
-    assert running.restore_rows("13") == running.rows
+async def test_damage_to_an_earlier_backup_does_not_reach_the_next(running, tmp_path):
+    """The damage keeps each file's size and time."""
+    await running.back_up("first")
+    paths = sorted(tmp_path.glob("backups/first/store/payloads/*"))[::3]
+    for path in paths:
+        status = path.stat()
+        flip_byte(path)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    report = await running.back_up("second")
+    assert report.damaged_paths == paths
+    assert report.copied_size_bytes < 4 * FILE_PAYLOAD_COUNT * PAYLOAD_SIZE_BYTES
+    assert running.restore_rows("second") == running.rows
+
+
+async def test_backup_that_trusts_the_earlier_one_reads_no_linked_file(running):
+    await running.back_up("first")
+    with patch.object(
+        backup_files, "_compute_checksum", wraps=backup_files._compute_checksum
+    ) as compute_checksum:
+        await running.back_up("second", checks_linked_files=False)
+    assert {call.args[0].parent.name for call in compute_checksum.call_args_list} == {"store"}
+    assert running.restore_rows("second") == running.rows
 
 
 async def test_backup_is_repeated_if_a_purge_overtakes_it(running, monkeypatch):

@@ -4,10 +4,11 @@ import resource
 import shutil
 from contextlib import closing
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
+from tests.support.disks import read_all_files
 from venire.ledger.rocks import RocksStore
 from venire.ledger.store_errors import DiskFullError, IncompletePurgeError, StoreError
 from venire.replica import recovery
@@ -41,6 +42,24 @@ def test_snapshot_delays_purges_for_a_bounded_time(cluster):
     assert not purge.called
     cluster.loop.run_for(2)
     assert purge.called and connection.is_open
+
+
+async def test_purge_succeeds_when_it_is_repeated_after_a_failed_compaction(tmp_path):
+    with closing(RocksStore(tmp_path)) as store:
+        store.write({b"y1": b"erased text", b"y2": b"kept"})
+        store._compact_payloads(b"y")
+        store.write({b"y1": None})
+        family = Mock(wraps=store._families["payloads"], compact_range=Mock())
+        database = Mock(wraps=store._database, property_int_value=Mock(side_effect=[0, 1]))
+        with (
+            patch.dict(store._families, payloads=family),
+            patch.object(store, "_database", database),
+            pytest.raises(IncompletePurgeError, match="a compaction failed"),
+        ):
+            await store.purge_in_thread()
+        assert b"erased text" in read_all_files(tmp_path)
+        await store.purge_in_thread()
+        assert b"erased text" not in read_all_files(tmp_path) and store.get(b"y2") == b"kept"
 
 
 def test_purge_fails_if_a_compaction_has_no_effect(tmp_path):

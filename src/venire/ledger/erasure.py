@@ -10,7 +10,7 @@ from functools import cache
 from typing import NamedTuple
 
 from venire.ledger.outcomes import OutcomeIndex
-from venire.ledger.schema import Outcome, Tables
+from venire.ledger.schema import TENANT_INDEX_CURSOR, Outcome, Tables
 from venire.protocol.effects import Binding, OutcomeRun, collect_certified_masks, decode_effects
 from venire.protocol.encoding import ZERO_HASH, hash_fields
 from venire.protocol.entries import (
@@ -237,6 +237,8 @@ class Erasures:
         if mask == _get_full_mask(entry):
             del tables.payloads[position]
             tables.due_reseals.discard(position)
+            if isinstance(entry, Accept) and tables.cursors.get(TENANT_INDEX_CURSOR) is not None:
+                tables.erased_accepts[position] = True
         elif (payload := tables.payloads.get(position)) is None:
             # An entry may commit to an empty payload, which is not stored and never missing.
             if entry.payload_hash != hash_payload(b"") or tables.reseals.get(position):

@@ -76,6 +76,9 @@ _FAMILY_BOUNDS: Final = (
     b"\xff",
 )
 _FILES_PER_VERIFICATION: Final = 16
+# RocksDB reports a failed unlink only in this file.
+_INFO_LOG_NAME: Final = "LOG"
+_FAILED_UNLINK_PATTERN: Final = re.compile(rb"Failed to delete .*")
 
 
 @contextmanager
@@ -185,6 +188,8 @@ def _build_options(family_name: str, cache: Cache) -> Options:
     options.set_bytes_per_sync(_MEBIBYTE)
     options.set_wal_bytes_per_sync(_MEBIBYTE)
     options.set_max_open_files(512)
+    # Each flush and compaction lists the directory, and so repeats a failed unlink.
+    options.set_delete_obsolete_files_period_micros(0)
     options.set_keep_log_file_num(2)
     options.set_max_log_file_size(4 * _MEBIBYTE)
     return options
@@ -240,6 +245,7 @@ class RocksStore:
         )
         self._executor, self._sync_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
         self._directory = directory
+        self._info_log_location = 0, 0  # The inode, and the offset through which it was read.
         with ExitStack() as stack:
             # rocksdict writes its settings before RocksDB takes its own lock.
             stack.enter_context(lock_directory(directory))
@@ -453,6 +459,7 @@ class RocksStore:
         Until the next call of this or of `move_payloads`, the MANIFEST and the files that it names
         are a consistent store without the WAL, and no payload file changes.
         """
+        self.write({})  # Without a write, no flush would run.
         await self._purger.purge_payloads()
 
     def _compact_payloads(self, moved_key: bytes) -> None:
@@ -469,6 +476,18 @@ class RocksStore:
             family.compact_range(PAYLOAD_PREFIX, moved_key, options)
             if error_count != self._database.property_int_value("rocksdb.background-errors"):
                 raise IncompletePurgeError(cause="a compaction failed")
+            if match := _FAILED_UNLINK_PATTERN.search(self._read_new_info_log()):
+                raise IncompletePurgeError(cause=match[0].decode(errors="replace"))
+
+    def _read_new_info_log(self) -> bytes:
+        inode, offset = self._info_log_location
+        with suppress(FileNotFoundError), (self._directory / _INFO_LOG_NAME).open("rb") as file:
+            current_inode = os.fstat(file.fileno()).st_ino
+            file.seek(offset if current_inode == inode else 0)
+            data = file.read()
+            self._info_log_location = current_inode, file.tell()
+            return data
+        return b""  # RocksDB is rotating it.
 
     def _flush_memtables(self) -> None:
         """RocksDB deletes a WAL file once every column family has flushed its writes."""

@@ -27,6 +27,9 @@ from venire.protocol.header import Header
 # has a key of this size.
 TENANTS_RECORD_KEY: Final = b"tenants"
 
+# This cursor exists once an archive has started its index of tenants.
+TENANT_INDEX_CURSOR: Final = b"tenant-index"
+
 _ENTRY_PREFIX: Final = b"e"
 _GAP_PREFIX: Final = b"G"
 
@@ -204,6 +207,8 @@ class Tables:
         # By a chunk's last log position, at gateways only. See `erasure.tenant_index`.
         self.tenant_chunks = Table(buffer, b"H", bool)
         self.tenant_masks = Table(buffer, b"T", bytes)
+        # By log position: the wholly erased `Accept` entries that those rows may still list.
+        self.erased_accepts = Table(buffer, b"Z", bool)
         # By commitment.
         self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))
         # By gateway name: its part of `commits_this_second`.

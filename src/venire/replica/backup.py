@@ -48,7 +48,12 @@ class BackupReport(NamedTuple):
 
 
 async def back_up_replica(
-    config: ReplicaConfig, role: str, output_directory: Path, *, is_full: bool = False
+    config: ReplicaConfig,
+    role: str,
+    output_directory: Path,
+    *,
+    is_full: bool = False,
+    checks_linked_files: bool = True,
 ) -> BackupReport:
     """Create `output_directory` as a consistent copy of the running replica's store."""
     if output_directory.exists():
@@ -60,6 +65,7 @@ async def back_up_replica(
         output_directory,
         partial(_hold_snapshot, config, role),
         is_full=is_full,
+        checks_linked_files=checks_linked_files,
     )
 
 
@@ -78,8 +84,13 @@ async def write_backup(
     hold_snapshot: Callable[[], AbstractAsyncContextManager[object]],
     *,
     is_full: bool = False,
+    checks_linked_files: bool = True,
 ) -> BackupReport:
-    """`output_directory` appears only once it is complete, verified and durable."""
+    """`output_directory` appears only once it is complete, verified and durable.
+
+    Without `checks_linked_files` it reads only what is new, but can inherit an earlier backup's
+    damage. That suits a file system with checksums of its own (journal/incremental-history.md).
+    """
     create_directory(output_directory.parent)
     source = str(store_directory.resolve())
     earlier = None if is_full else backup_files.find_latest_backup(output_directory.parent, source)
@@ -87,10 +98,12 @@ async def write_backup(
     with lock_directory(directory), _delete_if_useless(directory):
         copy = StoreCopy(store_directory, directory, earlier)
         for attempt_count in range(1, _MAX_ATTEMPT_COUNT + 1):
+            await copy.copy_changed_files()
+            if checks_linked_files:
+                await copy.check_linked_files()
             for _ in range(_MAX_ATTEMPT_COUNT):
                 if await copy.copy_changed_files() <= _MAX_LAST_PASS_SIZE_BYTES:
                     break
-            copy.check_earlier_files()
             async with hold_snapshot():
                 copy.copy_database_manifest()
                 await copy.copy_changed_files()

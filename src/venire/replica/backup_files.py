@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import os
 import shutil
-from bisect import bisect_right
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, Literal, NamedTuple, TypeAlias
@@ -26,6 +26,7 @@ from venire.ledger import payload_table
 from venire.ledger.rocks import RocksStore, lock_directory
 from venire.ledger.store_errors import CorruptStoreError, StoreError
 from venire.replica.config import STORE_DIRECTORY_NAME
+from venire.runtime import split_chunks
 
 # A file's size, and its modification time in nanoseconds.
 FileVersion: TypeAlias = tuple[int, int]
@@ -35,15 +36,14 @@ _INCOMPLETE_SUFFIX: Final = ".incomplete-backup"
 # This file holds the path of the store that was copied.
 _SOURCE_NAME: Final = "source"
 _CURRENT_NAME: Final = "CURRENT"
-_MIN_CHECKED_SIZE_BYTES: Final = 64 * 1024 * 1024
+# Hashing releases the GIL, and one thread does about 1 GB a second.
+_CHECKSUM_THREAD_COUNT: Final = 4
 
 
 class Manifest(Struct, frozen=True, forbid_unknown_fields=True):
     version: Literal[2, 3]
     # By relative path, the SHA-256 of each file of the store, in hex.
     checksums: dict[str, str]
-    # From version 3: the last linked file that was read again.
-    checked_name: str = ""
 
 
 class EarlierBackup(NamedTuple):
@@ -139,7 +139,7 @@ class StoreCopy:
         for directory in (self.directory, self.directory / payload_table.DIRECTORY_NAME):
             create_directory(directory, mode=0o700)
         self._earlier_directory, manifest = earlier or (self.directory, Manifest(3, {}))
-        self._earlier_checksums, self._checked_name = manifest.checksums, manifest.checked_name
+        self._earlier_checksums = manifest.checksums
         self._earlier_versions = list_data_files(self._earlier_directory) if earlier else {}
         self._versions = list_data_files(self.directory)
         # Those of the files in `_versions` whose content has been verified.
@@ -147,7 +147,7 @@ class StoreCopy:
         for name in self._versions.keys() & self._earlier_versions.keys():
             if (self.directory / name).samefile(self._earlier_directory / name):
                 self._delete_file(name)  # A new link gets its checksum.
-        self._has_checked_earlier_files = False
+        self._unchecked_names: set[str] = set()  # Of linked files.
         self.copied_size_bytes = 0
         self.damaged_paths: list[Path] = []
 
@@ -158,6 +158,7 @@ class StoreCopy:
         (self.directory / name).unlink(missing_ok=True)
         self._versions.pop(name, None)
         self._checksums.pop(name, None)
+        self._unchecked_names.discard(name)
 
     async def copy_changed_files(self) -> int:
         """Return the number of bytes that were copied."""
@@ -182,29 +183,28 @@ class StoreCopy:
             with suppress(OSError):  # Some file systems have no hard links.
                 os.link(self._earlier_directory / name, self.directory / name)
                 self._checksums[name] = self._earlier_checksums[name]
+                self._unchecked_names.add(name)
                 return True
         return False
 
-    def check_earlier_files(self) -> None:
-        """Read the next linked files, with as many bytes as were copied, and drop damaged ones.
+    async def check_linked_files(self) -> None:
+        """Drop the linked files that are damaged, so that the next pass copies them."""
 
-        Otherwise every later backup would share the damage.
-        """
-        if self._has_checked_earlier_files:
-            return
-        self._has_checked_earlier_files = True
-        budget_bytes = max(self.copied_size_bytes, _MIN_CHECKED_SIZE_BYTES)
-        names = sorted(self._checksums)
-        first = bisect_right(names, self._checked_name)
-        for name in names[first:] + names[:first]:
-            if budget_bytes <= 0:
-                return
-            budget_bytes -= self._versions[name][0]
-            self._checked_name = name
-            if _compute_checksum(self.directory / name) != self._earlier_checksums[name]:
-                self.damaged_paths.append(self._earlier_directory / name)
-                del self._earlier_checksums[name]
-                self._delete_file(name)
+        def is_intact(name: str) -> bool:
+            with suppress(OSError):
+                return _compute_checksum(self.directory / name) == self._earlier_checksums[name]
+            return False
+
+        loop = asyncio.get_running_loop()
+        with ThreadPoolExecutor(_CHECKSUM_THREAD_COUNT) as executor:
+            for names in split_chunks(sorted(self._unchecked_names), 16 * _CHECKSUM_THREAD_COUNT):
+                futures = [loop.run_in_executor(executor, is_intact, name) for name in names]
+                for name, result in zip(names, await asyncio.gather(*futures), strict=True):
+                    if not result:
+                        self.damaged_paths.append(self._earlier_directory / name)
+                        del self._earlier_checksums[name]
+                        self._delete_file(name)
+        self._unchecked_names.clear()
 
     def copy_database_manifest(self) -> None:
         """RocksDB only appends to its MANIFEST, and ignores an incomplete last record."""
@@ -234,4 +234,4 @@ class StoreCopy:
                 # rocksdict writes its settings even into a read-only database, without an fsync.
                 _sync_file(path)
                 checksums[path.name] = _compute_checksum(path)
-        return Manifest(3, checksums | self._checksums, self._checked_name)
+        return Manifest(3, checksums | self._checksums)

@@ -83,6 +83,7 @@ class StoreMaintenance:
                 tables.due_reseals,
                 tables.tenant_chunks,
                 tables.tenant_masks,
+                tables.erased_accepts,
             ):
                 self._store.delete_range(table.encode_key(0), table.encode_key(stop))
             ledger.erasures.needs_purge = True

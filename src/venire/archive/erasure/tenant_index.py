@@ -17,11 +17,11 @@ import msgspec
 from venire.archive.follower import Follower
 from venire.cpu_budget import CpuBudget
 from venire.ledger.ledger import Ledger
+from venire.ledger.schema import TENANT_INDEX_CURSOR
 from venire.protocol.payloads import decode_mask, encode_mask
 from venire.runtime import split_chunks
 from venire.tenancy.keyring import Keyring, UnreadablePayloadError
 
-_CURSOR_NAME: Final = b"tenant-index"
 _BUILD_INTERVAL_S: Final = 10.0
 # A chunk ends at either limit. At 30,000 requests a minute, that is after about five minutes.
 _PAYLOADS_PER_CHUNK: Final = 16_384
@@ -85,16 +85,22 @@ class TenantIndex:
 
     def read_masks(self, chunk_end: int, tenant_id: bytes) -> list[tuple[int, int]]:
         """Return the position and the mask of each `Accept` of the chunk with such requests."""
-        record = self._ledger.tables.tenant_masks.get(self._derive_key(chunk_end, tenant_id))
-        bitmaps = _ROW_DECODER.decode(self._keyring.decrypt_record(record)) if record else []
+        bitmaps = self._read_row(self._derive_key(chunk_end, tenant_id))
         return [(position, decode_mask(bitmap)) for position, bitmap in bitmaps]
+
+    def _read_row(self, key: bytes) -> list[tuple[int, bytes]]:
+        record = self._ledger.tables.tenant_masks.get(key)
+        return _ROW_DECODER.decode(self._keyring.decrypt_record(record)) if record else []
+
+    def _encode_row(self, bitmaps: list[tuple[int, bytes]]) -> bytes:
+        return self._keyring.encrypt_record(msgspec.msgpack.encode(bitmaps))
 
     def delete_masks(self, chunk_end: int, tenant_id: bytes) -> None:
         self._ledger.tables.tenant_masks.discard(self._derive_key(chunk_end, tenant_id))
 
     def _derive_key(self, chunk_end: int, tenant_id: bytes) -> bytes:
         prefix = chunk_end.to_bytes(8)
-        tag = self._keyring.derive_record_key(_CURSOR_NAME + prefix + tenant_id)
+        tag = self._keyring.derive_record_key(TENANT_INDEX_CURSOR + prefix + tenant_id)
         return prefix + tag[:_TAG_SIZE_BYTES]
 
     async def run(self, follower: Follower) -> None:
@@ -102,14 +108,43 @@ class TenantIndex:
             await asyncio.sleep(_BUILD_INTERVAL_S)
             while follower.can_write() and await self.extend_chunk():
                 pass
+            await self.remove_erased_accepts()
+
+    async def remove_erased_accepts(self) -> None:
+        """Rewrite the rows that list a wholly erased `Accept`. The next rounds write them."""
+        tables, start = self._ledger.tables, 0
+        while row := next(tables.erased_accepts.scan_from(start), None):
+            if (chunk_end := self.find_chunk_end(start := int.from_bytes(row[0]))) is None:
+                return
+            marks = tables.erased_accepts.list_keys(range(start, chunk_end + 1))
+            positions, start = set(map(int.from_bytes, marks)), chunk_end + 1
+            keys = [key for key, _ in tables.tenant_masks.scan_encoded(range(chunk_end, start))]
+            for step_keys in split_chunks(keys, _ITEMS_PER_STEP):
+                await asyncio.sleep(0)
+                if self._ledger.tables is not tables:
+                    return  # A reload has discarded the buffered rows, and the marks remain.
+                for key in step_keys:
+                    self._remove_positions(key, positions)
+            for mark in marks:
+                del tables.erased_accepts[mark]
+
+    def _remove_positions(self, key: bytes, positions: set[int]) -> None:
+        with suppress(UnreadablePayloadError):  # Its secret has been retired.
+            bitmaps = self._read_row(key)
+            if not (kept := [item for item in bitmaps if item[0] not in positions]):
+                self._ledger.tables.tenant_masks.discard(key)
+            elif len(kept) < len(bitmaps):
+                self._ledger.tables.tenant_masks[key] = self._encode_row(kept)
 
     async def extend_chunk(self) -> bool:
         """Return whether the chunk has become full. A restart repeats only the open one."""
         ledger, tables = self._ledger, self._ledger.tables
         if ledger.membership.epoch.policy.secret_generation not in self._keyring.fingerprints:
             return False  # Its payloads would seem to list no tenants.
-        if (previous_end := tables.cursors.get(_CURSOR_NAME) or 0) != self._chunk.previous_end:
-            self._chunk = _OpenChunk(previous_end)
+        if (previous_end := tables.cursors.get(TENANT_INDEX_CURSOR)) is None:
+            tables.cursors[TENANT_INDEX_CURSOR] = 0
+        if previous_end != self._chunk.previous_end:
+            self._chunk = _OpenChunk(previous_end or 0)
         chunk, stop = self._chunk, ledger.header.log_position + 1
         if gap := next(tables.payload_gaps.scan(), None):
             stop = min(stop, int.from_bytes(gap[0]))
@@ -120,16 +155,17 @@ class TenantIndex:
                     return False
                 for position, payload in rows:
                     chunk.add_payload(position, read_tenant_masks(self._keyring, payload))
-        records = {}
+        marks = tables.erased_accepts.list_keys(range(chunk.previous_end + 1, chunk.position + 1))
+        records, erased_positions = {}, set(map(int.from_bytes, marks))
         for items in split_chunks(list(chunk.bitmaps.items()), _ITEMS_PER_STEP):
             for tenant_id, bitmaps in items:
-                record = self._keyring.encrypt_record(msgspec.msgpack.encode(bitmaps))
-                records[self._derive_key(chunk.position, tenant_id)] = record
+                if kept := [item for item in bitmaps if item[0] not in erased_positions]:
+                    records[self._derive_key(chunk.position, tenant_id)] = self._encode_row(kept)
             await asyncio.sleep(0)
         # The next round writes these together. A reload discards them, and earlier ones too.
         if ledger.tables is tables:
             for key, record in records.items():
                 tables.tenant_masks[key] = record
             tables.tenant_chunks[chunk.position] = True
-            tables.cursors[_CURSOR_NAME] = chunk.position
+            tables.cursors[TENANT_INDEX_CURSOR] = chunk.position
         return True

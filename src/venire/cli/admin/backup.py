@@ -35,9 +35,20 @@ def load_replica_config(
 @_add_role
 @_add_backup_directory
 @click.option("--full", "is_full", is_flag=True, help="Share no file with an earlier backup.")
+@click.option(
+    "--trust-earlier",
+    "trusts_earlier",
+    is_flag=True,
+    help="Do not read the files that are shared with the earlier backup.",
+)
 @add_config_options
 def create_backup(
-    role: str, backup_directory: Path, is_full: bool, config_path: Path, overrides: tuple[str, ...]
+    role: str,
+    backup_directory: Path,
+    is_full: bool,
+    trusts_earlier: bool,
+    config_path: Path,
+    overrides: tuple[str, ...],
 ) -> None:
     """Copy the database of a gateway or signer that runs on this machine.
 
@@ -47,7 +58,8 @@ def create_backup(
     from venire.replica.backup import back_up_replica
 
     config = load_replica_config(_CONFIG_TYPES[role], config_path, overrides)
-    report = asyncio.run(back_up_replica(config, role, backup_directory, is_full=is_full))
+    options = {"is_full": is_full, "checks_linked_files": not trusts_earlier}
+    report = asyncio.run(back_up_replica(config, role, backup_directory, **options))
     for path in report.damaged_paths:
         click.echo(f"Warning: {path} of an earlier backup is damaged.", err=True)
     if report.checkpoint_round:
