@@ -12,8 +12,9 @@ class MemoryStore:
         return list(map(self.items.get, keys))
 
     def scan(self, start, stop):
-        if len(start) == len(stop) == 9 and start[0] == stop[0]:
-            # A range of integer keys, which need not visit the whole store.
+        if len(start) == len(stop) == 9 and start[0] == stop[0] and start[0] not in b"T6":
+            # A range of integer keys, which need not visit the whole store. The keys of those two
+            # tables only begin with an integer.
             numbers = range(int.from_bytes(start), int.from_bytes(stop))
             keys = [key for number in numbers if (key := number.to_bytes(9)) in self.items]
         else:
