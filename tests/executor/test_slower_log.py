@@ -1,14 +1,14 @@
 """A lasting rise of the log's round trip. The times are virtual."""
 
 import asyncio
-from collections import defaultdict, deque
+from collections import deque
+from functools import partial
 from itertools import cycle
 
 import pytest
 
 from tests.executor.timed_network import STEP_MS, Load, TimedNetwork
 from tests.gateway.test_tenant_directory import start_network
-from tests.simulation.storage import LogConnection
 from tests.support.fakes import use_fake_curve
 from venire.gateway.executor.delays import BaseTimes
 from venire.gateway.executor.effects import AppendEntry
@@ -68,14 +68,16 @@ def test_only_a_rise_of_the_round_trip_is_not_queueing():
 
 
 def test_gateways_measure_the_round_trip_without_queueing(monkeypatch):
-    async def delay_read(connection):
-        await asyncio.sleep(next(delays_s[connection]))
-        return await get_end_position(connection)
+    """The archives' reads are exempt: five readers in step would each always get the same delay."""
 
-    delays_s = defaultdict(lambda: cycle([0.14, 0.3, 0.2, 0.4, 0.3]))
-    get_end_position = LogConnection.get_end_position
+    async def delay_read(get_end_position):
+        await asyncio.sleep(next(delays_s))
+        return await get_end_position()
+
+    delays_s = cycle([0.14, 0.3, 0.2, 0.4, 0.3])
     with start_network(3) as (cluster, _):
-        monkeypatch.setattr(LogConnection, "get_end_position", delay_read)
+        for log in (gateway.store.log for gateway in cluster.gateways.values()):
+            monkeypatch.setattr(log, "get_end_position", partial(delay_read, log.get_end_position))
         cluster.loop.run_for(20)
         for machine in cluster.list_machines("gateway"):
             base_times = cluster.gateways[

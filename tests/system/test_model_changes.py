@@ -83,16 +83,13 @@ def test_retry_returns_its_outcome_after_its_model_is_retired(cluster):
         infer_text(cluster, "first", "0" * 64)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the route resolves the model before the IDs"
-)
 async def test_tensor_retry_returns_its_outcome_after_its_model_is_renamed(cluster):
-    async def post_tensor():
-        tensor = {"name": "text", "datatype": "BYTES", "shape": [1], "data": [TEXT]}
+    async def post_tensor(call_id="first", text=TEXT):
+        tensor = {"name": "text", "datatype": "BYTES", "shape": [1], "data": [text]}
         async with aiohttp.request(
             "POST",
             f"{config.gateway_urls[0]}/v2/models/clauses/infer",
-            json={"id": "first", "inputs": [tensor], "parameters": {"deadline_ms": DEADLINE_MS}},
+            json={"id": call_id, "inputs": [tensor], "parameters": {"deadline_ms": DEADLINE_MS}},
             headers={"Authorization": f"Bearer {config.api_key}"},
             raise_for_status=not responses,
         ) as response:
@@ -104,7 +101,14 @@ async def test_tensor_retry_returns_its_outcome_after_its_model_is_renamed(clust
     await asyncio.to_thread(run_admin, cluster, command)
     await asyncio.to_thread(infer_text, cluster, "second", "contracts")
     await post_tensor()
-    assert responses[1] == responses[0]
+    await asyncio.to_thread(run_admin, cluster, f"model retire {load_model().model_id.hex()}")
+    await asyncio.to_thread(cluster.stop, "gateway-0")  # It forgets the model and its names.
+    await asyncio.to_thread(cluster.up)
+    await post_tensor()
+    assert responses == responses[:1] * 3
+    for arguments in [("second", TEXT), ("unused", TEXT), ("first", "Another text.")]:
+        await post_tensor(*arguments)
+        assert responses[-1][0] == 404
 
 
 def test_retry_that_names_another_unlisted_model_gets_no_outcome(cluster):

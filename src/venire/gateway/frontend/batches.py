@@ -2,8 +2,8 @@
 
 import secrets
 import time
-from collections.abc import AsyncGenerator, Mapping, Sequence
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
+from contextlib import aclosing, contextmanager
 from typing import Final, NamedTuple
 
 from venire.clock import read_clock_ms
@@ -43,18 +43,29 @@ class TextBatch(NamedTuple):
     query: str | None = None
     truncate: bool = False
 
+    def create_submission(self, index: int, request_id: str) -> api.Submission:
+        return api.Submission(
+            request_id, self.texts[index], self.deadline_ms, self.model, self.query, self.truncate
+        )
+
 
 class CertifiedText(NamedTuple):
     reply: Reply
     output: Output
 
 
-def find_addressed_model(models: ModelCatalog, reference: str | None, call: Call) -> bytes:
-    """Like `find_model_id`, for protocols in which an unknown model is 404."""
+@contextmanager
+def _report_unknown_model() -> Iterator[None]:
     try:
-        return models.find_model_id(reference, call.tenant)
+        yield
     except UnknownModelError as error:
         raise HttpError(404, str(error)) from None
+
+
+def find_addressed_model(models: ModelCatalog, reference: str | None, call: Call) -> bytes:
+    """Like `find_model_id`, for protocols in which an unknown model is 404."""
+    with _report_unknown_model():
+        return models.find_model_id(reference, call.tenant)
 
 
 def expand_call_id(call_id: str, text_count: int) -> list[str]:
@@ -62,19 +73,48 @@ def expand_call_id(call_id: str, text_count: int) -> list[str]:
     return [call_id] if text_count == 1 else [f"{call_id}/{index}" for index in range(text_count)]
 
 
-async def certify_texts(
+async def find_batch_manifest(
     requests: RequestClient, models: ModelCatalog, call: Call, batch: TextBatch
+) -> ModelManifest:
+    """The model of a retry with request IDs may have been renamed or retired."""
+    with _report_unknown_model():
+        try:
+            return models.manifests[models.find_model_id(batch.model, call.tenant)]
+        except UnknownModelError as error:
+            if not batch.request_ids:
+                raise
+            submission = batch.create_submission(0, batch.request_ids[0])
+            try:
+                reply, manifest = await requests.read_retry(call.tenant, submission)
+            except (ConflictError, PrunedError):
+                if batch.are_ids_replaceable:
+                    raise error from None
+                raise
+    if manifest is None:
+        raise _convert_to_error(reply)
+    return manifest
+
+
+async def certify_texts(
+    requests: RequestClient,
+    models: ModelCatalog,
+    call: Call,
+    batch: TextBatch,
+    manifest: ModelManifest,
 ) -> list[CertifiedText]:
     """Return the results in input order. A call with an invalid text or ID binds none."""
-    model_id = find_addressed_model(models, batch.model, call)
-    manifest = models.manifests[model_id]
+    try:
+        model_id = models.find_model_id(batch.model, call.tenant)
+    except UnknownModelError:  # No ID is derived, and only those that are bound get a result.
+        model_id, batch = b"", batch._replace(are_ids_replaceable=False)
     item_size_bytes = (
         _ITEM_MEMORY_BYTES + _MEMORY_BYTES_PER_OUTPUT_BYTE * manifest.output_size_bytes
     )
     item_size_bytes += 3 * len(batch.query or "")
     call.reservation.add_bytes(len(batch.texts) * item_size_bytes)
     deriver = IdDeriver(call.request.headers["Authorization"], model_id, time_s=time.time())
-    replies = await BatchSubmitter(requests, call.tenant, batch, model_id, deriver).run()
+    with _report_unknown_model():
+        replies = await BatchSubmitter(requests, call.tenant, batch, model_id, deriver).run()
     _reject_long_texts(replies, manifest)
     return [CertifiedText(reply, _require_output(reply, manifest)) for reply in replies]
 
@@ -95,11 +135,11 @@ class BatchSubmitter:
         self._batch = batch
         self._deriver = deriver
         self._can_derive = batch.request_ids is None or batch.are_ids_replaceable
-        # An alias would accept another model's answer.
-        self._model = model_id.hex() if self._can_derive else batch.model
-        self._deadline_ms = batch.deadline_ms
-        if self._can_derive and batch.deadline_ms is None:
-            self._deadline_ms = api.DEFAULT_BULK_DEADLINE_MS
+        if self._can_derive:  # An alias would accept another model's answer.
+            deadline_ms = (
+                api.DEFAULT_BULK_DEADLINE_MS if batch.deadline_ms is None else batch.deadline_ms
+            )
+            self._batch = batch._replace(model=model_id.hex(), deadline_ms=deadline_ms)
         self._is_bulk = (
             len(batch.texts) > _MAX_INTERACTIVE_COUNT or (batch.deadline_ms or 0) > BULK_DEADLINE_MS
         )
@@ -110,8 +150,8 @@ class BatchSubmitter:
         """Return a certified reply for each text."""
         for index in self._missing_texts:
             request_id = self._batch.request_ids[index] if self._batch.request_ids else "derived"
-            self._create_submission(index, request_id).check_limits()
-        end_time_ms = read_clock_ms() + UNBOUND_TIME_SHARE * (self._deadline_ms or 0)
+            self._batch.create_submission(index, request_id).check_limits()
+        end_time_ms = read_clock_ms() + UNBOUND_TIME_SHARE * (self._batch.deadline_ms or 0)
         async with aclosing(self._generate_ids()) as attempts:
             async for request_ids in attempts:
                 error = await self._submit_texts(request_ids) if request_ids else None
@@ -141,12 +181,6 @@ class BatchSubmitter:
             yield await self._omit_erased_ids(request_ids)
             previous_ids = {}
         yield {index: secrets.token_hex(16) for index in self._missing_texts}
-
-    def _create_submission(self, index: int, request_id: str) -> api.Submission:
-        text, batch = self._missing_texts[index], self._batch
-        return api.Submission(
-            request_id, text, self._deadline_ms, self._model, batch.query, batch.truncate
-        )
 
     def _derive_ids(self, period: int, generation: int) -> dict[int, str]:
         query, truncate = self._batch.query, self._batch.truncate
@@ -183,7 +217,7 @@ class BatchSubmitter:
     async def _submit_texts(self, request_ids: Mapping[int, str]) -> VenireError | None:
         """Return the error of a text that needs another ID, and raise any other error."""
         indices, id_error = list(request_ids), None
-        submissions = [self._create_submission(*item) for item in request_ids.items()]
+        submissions = [self._batch.create_submission(*item) for item in request_ids.items()]
         chunks = self._requests.submit_requests(
             self._tenant,
             submissions,

@@ -49,6 +49,7 @@ class Exchange:
         # For each item that an earlier submission bound with a later deadline, the time to wait.
         self._next_waits_ms: list[int] = []
         self.rejection: Failure | None = None  # The latest 429.
+        self.latest_answer: Answer | None = None
 
     def send_items(self, items: list[Item], options: SubmitOptions | None) -> None:
         """Submit `items`, which have one timeout, or without `options` only read them."""
@@ -118,7 +119,7 @@ class Exchange:
 
     def _finish_item(self, item: Item, result: Answer | Failure) -> tuple[int, Reply | VenireError]:
         if isinstance(result, Answer):
-            tenant_id = item.read.tenant_id
+            self.latest_answer, tenant_id = result, item.read.tenant_id
             return item.item_index, build_reply(
                 result,
                 tenant_id=tenant_id,

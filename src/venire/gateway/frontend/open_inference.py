@@ -146,14 +146,13 @@ class OpenInferenceRoutes:
         )
 
     async def _infer_tensor(self, call: Call) -> web.StreamResponse:
-        [model_name], manifest = call.path_arguments, self._find_manifest(call)
+        [model_name], models = call.path_arguments, self._backend.models
         size_bytes = len(call.body)
         json_size_bytes = calls.parse_integer(
             call.request.headers, _JSON_SIZE_HEADER, default=size_bytes, maximum=size_bytes
         )
         async with call.cpu_budget.acquire_slice(is_busy=False):
             request, inputs = tensors.decode_inference_request(call.body, json_size_bytes)
-        outputs = request.select_outputs(_list_outputs(manifest))
         texts, request_ids = inputs["text"], inputs.get("request_id")
         # The protocol only echoes `id`, so a client may use it again for other texts.
         is_replaceable = request_ids is None
@@ -161,7 +160,9 @@ class OpenInferenceRoutes:
             request_ids = batches.expand_call_id(request.id, len(texts))
         deadline_ms = request.parameters.deadline_ms
         batch = batches.TextBatch(texts, model_name, deadline_ms, request_ids, is_replaceable)
-        results = await batches.certify_texts(self._requests, self._backend.models, call, batch)
+        manifest = await batches.find_batch_manifest(self._requests, models, call, batch)
+        outputs = request.select_outputs(_list_outputs(manifest))
+        results = await batches.certify_texts(self._requests, models, call, batch, manifest)
         for tensor, _, class_count in outputs:
             if class_count:
                 tensor.datatype, tensor.shape[1] = "BYTES", min(class_count, tensor.shape[1])

@@ -103,20 +103,20 @@ class OpenAiRoutes:
                 )
             request = calls.decode_body(_REQUEST_DECODER, call.body)
         models = self._backend.models
-        manifest = models.manifests[batches.find_addressed_model(models, request.model, call)]
-        if not (manifest.profile and manifest.is_embedding):
-            raise api.InvalidRequestError(f"the model {request.model!r} returns no embeddings")
-        if request.dimensions not in (None, manifest.profile.output_count):
-            raise api.InvalidRequestError(
-                f"dimensions={request.dimensions}, expected {manifest.profile.output_count}"
-            )
         texts = [request.input] if isinstance(request.input, str) else request.input
         call_id = request.request_id
         request_ids = batches.expand_call_id(call_id, len(texts)) if call_id else None
         batch = batches.TextBatch(
             texts, request.model, request.deadline_ms, request_ids, truncate=request.truncate
         )
-        results = await batches.certify_texts(self._requests, models, call, batch)
+        manifest = await batches.find_batch_manifest(self._requests, models, call, batch)
+        if not (manifest.profile and manifest.is_embedding):
+            raise api.InvalidRequestError(f"the model {request.model!r} returns no embeddings")
+        if request.dimensions not in (None, manifest.profile.output_count):
+            raise api.InvalidRequestError(
+                f"dimensions={request.dimensions}, expected {manifest.profile.output_count}"
+            )
+        results = await batches.certify_texts(self._requests, models, call, batch, manifest)
         token_count = sum(result.output.token_count or 0 for result in results)
         embeddings: list[Any] = []  # Each is an encoded `Embedding`.
         for index, result in enumerate(results):

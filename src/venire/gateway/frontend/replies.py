@@ -59,6 +59,12 @@ def build_reply(
     )
 
 
+def read_manifest(answer: Answer) -> ModelManifest | None:
+    """Return None unless `answer` is certified."""
+    certified = answer.proof and answer.proof.output
+    return _decode_manifest(certified.batch.manifest_json) if certified else None
+
+
 def _embed_json(data: bytes) -> Any:
     return msgspec.Raw(data)
 

@@ -12,10 +12,12 @@ from venire.feed.calls import EraseRequest, Failure, Read, SubmitOptions
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.exchange import SLICE_SIZE, Exchange, Item, ItemResults
 from venire.gateway.frontend.models import UnknownModelError
+from venire.gateway.frontend.replies import read_manifest
 from venire.gateway.frontend.throttle import classify_call
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, InvalidRequestError, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS
+from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import DEFAULT_MODEL_ALIAS
 from venire.protocol.requests import compute_request_key
 from venire.runtime import split_chunks
@@ -55,6 +57,20 @@ class RequestClient:
                     yield results
         finally:
             exchange.cancel_items()
+
+    async def read_retry(
+        self, tenant: Tenant, submission: Submission
+    ) -> tuple[Reply, ModelManifest | None]:
+        """Return the outcome of `submission`, whose model is unknown, and an answer's manifest."""
+        exchange = Exchange(self._backend, None)
+        try:
+            item = self._create_item(tenant, 0, submission, True, DEFAULT_DEADLINE_MS)
+            exchange.send_items([item], None)
+            reply = await exchange.receive_reply()
+        finally:
+            exchange.cancel_items()
+        assert exchange.latest_answer is not None
+        return reply, read_manifest(exchange.latest_answer)
 
     async def erase_request(self, tenant: Tenant, request_id: str) -> None:
         request_key = compute_request_key(tenant.tenant_id, request_id)

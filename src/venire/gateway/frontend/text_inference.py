@@ -108,7 +108,9 @@ class TextInferenceRoutes:
             query=request.query,
             truncate=bool(request.truncate),
         )
-        results = await batches.certify_texts(self._requests, self._backend.models, call, batch)
+        models = self._backend.models
+        manifest = await batches.find_batch_manifest(self._requests, models, call, batch)
+        results = await batches.certify_texts(self._requests, models, call, batch, manifest)
         ranks = [
             Rank(
                 index,
