@@ -36,6 +36,8 @@ _LOCAL_PREFIXES = (
     _TABLES.signed_round.encode_key(b""),
     _TABLES.unpublished_usage.encode_key(b""),
     _TABLES.cursors.encode_key(b"usage"),
+    _TABLES.cursors.encode_key(b"tenant-index"),
+    _TABLES.erased_accepts.encode_key(b""),
 )
 
 
