@@ -18,7 +18,7 @@ from venire.client.bulk import derive_request_id
 from venire.client.compression import StreamDecompressor, compress_frame
 from venire.client.errors import AuthenticationError, PrunedError
 from venire.client.file_job.job import run_file_job
-from venire.client.file_job.output import ForeignOutputError
+from venire.client.file_job.output import ForeignOutputError, OutputFile
 from venire.files import lock_output
 from venire.model.datasets import DatasetError
 from venire.protocol import api
@@ -36,6 +36,7 @@ class ScriptedNetwork:
         self.request_ids = []
         self.is_refused = lambda text: False
         self.error = None
+        self.verified_count = 0
 
     async def submit_chunk(self, submissions, options, handle_result):
         self.request_ids += [submission.request_id for submission in submissions]
@@ -49,7 +50,7 @@ class ScriptedNetwork:
             handle_result(index, replace(reply, request_id=request_id, text=submission.text))
 
     async def verify_replies(self, replies, model):
-        pass
+        self.verified_count += len(replies)
 
 
 @pytest.fixture
@@ -171,6 +172,76 @@ def test_changed_input_and_shuffled_output_submit_only_what_is_missing(
         path.write_bytes(compress_frame(data) if path.suffix == ".zst" else data)
 
 
+def interrupt_job(directory, client, records, output_name, *, block_count):
+    """End the job after `block_count` blocks of two records, and return the output's sizes."""
+    append_block, sizes = OutputFile.append_block, []
+
+    def append_and_count(output, block, **options):
+        append_block(output, block, **options)
+        sizes.append(output.get_size_bytes())
+        if len(sizes) == block_count:
+            raise InterruptedError
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr("venire.client.window.MIN_CALL_SIZE", 2)
+        patch.setattr("venire.client.window.MAX_CALL_SIZE", 2)
+        patch.setattr(OutputFile, "append_block", append_and_count)
+        run_job(directory, client, records, output_name)
+    return sizes
+
+
+@pytest.mark.parametrize("output_name", OUTPUT_NAMES)
+@pytest.mark.parametrize("written_share", [0, 0.5, 1])
+def test_interrupted_job_continues_from_its_checkpoint(
+    script, scripted_client, tmp_path, monkeypatch, output_name, written_share
+):
+    monkeypatch.setattr("venire.client.file_job.reading._BLOCK_SIZE_BYTES", 100)
+    records = [{"text": f"Clause {i}.", "request_id": i if i % 2 else None} for i in range(16)]
+    for _ in range(2):
+        start, end = interrupt_job(tmp_path, scripted_client, records, output_name, block_count=2)
+        os.truncate(tmp_path / output_name, start + int(written_share * (end - start)))
+    first_ids, script.request_ids = set(script.request_ids), []
+    replies = run_job(tmp_path, scripted_client, records, output_name)
+    saved_count = 8 if written_share == 1 else 4
+    assert script.request_ids == [reply["request_id"] for reply in replies[saved_count:]]
+    assert first_ids <= {reply["request_id"] for reply in replies}
+    assert script.verified_count == 0
+    assert sorted(item.name for item in tmp_path.iterdir()) == ["in.jsonl", output_name]
+
+
+@pytest.mark.parametrize("change", ["output", "appended", "checkpoint", "input", "key", "refusal"])
+def test_checkpoint_is_not_used_after_a_change(
+    script, scripted_client, genesis_path, tmp_path, change
+):
+    records, path = [{"text": f"Clause {index}."} for index in range(8)], tmp_path / "out.jsonl"
+    script.is_refused = lambda text: (change, text) == ("refusal", "Clause 0.")
+    interrupt_job(tmp_path, scripted_client, records, path.name, block_count=2)
+    script.is_refused, content = lambda text: False, path.read_bytes()
+    if change == "output":
+        path.write_bytes(content.replace(b'"leaf_index":0', b'"leaf_index":1', 1))
+    elif change == "appended":
+        path.write_bytes(content + content.splitlines(keepends=True)[0])
+    elif change == "checkpoint":
+        [checkpoint_path] = tmp_path.glob("*.checkpoint")
+        checkpoint_path.write_text(checkpoint_path.read_text().replace(",4,0,", ",5,0,"))
+    elif change == "input":
+        records[0]["page"] = 1
+    api_key = API_KEY + "00" * (change == "key")
+    with Client(["https://gateway.invalid"], api_key, genesis_path) as client:
+        replies = run_job(tmp_path, client, records)
+    assert script.verified_count == 4 + (change == "appended")
+    assert [reply["status"] for reply in replies] == ["certified"] * 8
+    assert ("fields" in replies[0]) == (change == "input")
+
+
+def test_job_writes_checkpoints_again_after_a_full_verification(script, scripted_client, tmp_path):
+    records = [{"text": f"Clause {index}."} for index in range(8)]
+    run_job(tmp_path, scripted_client, records[:2])
+    interrupt_job(tmp_path, scripted_client, records, "out.jsonl", block_count=1)
+    run_job(tmp_path, scripted_client, records)
+    assert script.verified_count == 2
+
+
 def test_finished_job_submits_and_rewrites_nothing(script, scripted_client, tmp_path):
     records = [{"text": "Same.", "page": 1}, {"text": "Same.", "page": 2}, {"text": "Other."}]
     run_job(tmp_path, scripted_client, records)
@@ -218,10 +289,16 @@ async def test_only_a_generated_id_is_replaced_after_its_erasure(
         await asyncio.to_thread(run_job, tmp_path, client, records)
 
 
+@pytest.mark.parametrize("has_checkpoint", [False, True])
 async def test_resumed_job_pins_the_model_of_its_stored_replies(
-    network, client, tmp_path, monkeypatch
+    network, client, tmp_path, monkeypatch, has_checkpoint
 ):
-    await asyncio.to_thread(run_job, tmp_path, client, [{"text": "First."}])
+    records = [{"text": text} for text in ("First.", "Second.", "Third.")]
+    if has_checkpoint:
+        arguments = tmp_path, client, records, "out.jsonl"
+        await asyncio.to_thread(interrupt_job, *arguments, block_count=1)
+    else:
+        await asyncio.to_thread(run_job, tmp_path, client, records[:2])
     models, submit_chunk = [], AsyncClient.submit_chunk
 
     def record_model(self, submissions, *arguments):
@@ -229,7 +306,7 @@ async def test_resumed_job_pins_the_model_of_its_stored_replies(
         return submit_chunk(self, submissions, *arguments)
 
     monkeypatch.setattr(AsyncClient, "submit_chunk", record_model)
-    await asyncio.to_thread(run_job, tmp_path, client, [{"text": "First."}, {"text": "Second."}])
+    await asyncio.to_thread(run_job, tmp_path, client, records)
     assert models == [network.genesis.policy.models[0].compute_model_id().hex()]
 
 

@@ -1,5 +1,6 @@
 """`venire infer` with files, against a running cluster."""
 
+import codecs
 import json
 
 import pytest
@@ -191,12 +192,13 @@ def test_workers_give_the_same_output(run_infer, shared_cluster, tmp_path, monke
     task_types, run_task = set(), WorkerPool.run_task
     monkeypatch.setattr(WorkerPool, "run_task", record_task)
     monkeypatch.setattr("venire.client.tasks._MAX_LOCAL_ITEM_COUNT", 256)
+    monkeypatch.setattr("venire.client.file_job.reading._BLOCK_SIZE_BYTES", 4096)
     monkeypatch.setattr("venire.client.asynchronous.count_usable_cores", lambda: 2)
     for _ in range(2):
         assert run_infer("--file", "in.jsonl", "--output", "out.jsonl").exit_code == 0
         replies = read_replies(tmp_path / "out.jsonl")
         assert [{"text": reply["text"], **reply["fields"]} for reply in replies] == records
-    assert task_types == {"CheckRecords", "SubmitRecords", "CheckSavedReplies"}
+    assert task_types == {"CheckRecords", "IndexRecords", "SubmitRecords", "CheckSavedReplies"}
 
 
 @pytest.mark.parametrize(
@@ -209,11 +211,14 @@ def test_workers_give_the_same_output(run_infer, shared_cluster, tmp_path, monke
     ],
     ids=["syntax", "encoding", "limit", "conflict"],
 )
+@pytest.mark.parametrize("newline", [b"\n", b"\r\n", b"\r"], ids=["lf", "crlf", "cr"])
 def test_error_in_a_later_block_names_its_position_in_the_file(
-    run_infer, tmp_path, bad_line, expected_message
+    run_infer, tmp_path, monkeypatch, bad_line, expected_message, newline
 ):
+    monkeypatch.setattr("venire.client.file_job.reading._BLOCK_SIZE_BYTES", 997)
     lines = [b'{"text": "Clause.", "request_id": "%d"}\n\n' % index for index in range(500)]
-    (tmp_path / "in.jsonl").write_bytes(b"".join([*lines, bad_line + b"\n", *lines]))
+    content = b"".join([codecs.BOM_UTF8, *lines, bad_line + b"\n", *lines])
+    (tmp_path / "in.jsonl").write_bytes(content.replace(b"\n", newline))
     result = run_infer("--file", "in.jsonl", "--output", "out.jsonl")
     assert result.exit_code != 0
     assert f"in.jsonl, {expected_message}" in result.output

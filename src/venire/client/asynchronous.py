@@ -1,6 +1,7 @@
 """The asyncio client."""
 
 import asyncio
+import hmac
 import logging
 import math
 import secrets
@@ -278,6 +279,11 @@ class AsyncClient:
         finally:
             if workers:
                 await workers.close()
+
+    def compute_tag(self, message: bytes) -> bytes:
+        """For this package's jobs: return an HMAC that is specific to the API key and network."""
+        network_id = self.genesis.compute_network_id()
+        return hmac.digest(self._api_key.encode(), network_id + message, "sha256")
 
     def create_workers(self) -> WorkerPool | None:
         """For this package's jobs. No process starts before a task needs it."""

@@ -63,6 +63,7 @@ class Client:
         )
         self.tenant_id = self._client.tenant_id
         self.genesis = self._client.genesis
+        self.compute_tag = self._client.compute_tag
         self._process_id = os.getpid()
         # Every call is either scheduled before `_cancel_calls`, or sees `_is_closed`.
         self._lock = threading.RLock()

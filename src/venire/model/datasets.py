@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import Final, Self, TextIO, TypeVar
+from typing import Final, Self, TypeVar
 
 import msgspec
 
@@ -59,14 +59,10 @@ def is_csv_path(path: Path) -> bool:
     return path.suffix.lower() in (".csv", ".tsv")
 
 
-def open_records(path: Path) -> TextIO:
-    return path.open(encoding="utf-8-sig", errors="surrogateescape", newline="")
-
-
 def read_records(path: Path, record_type: type[RecordT]) -> Iterator[RecordT]:
     """Yield the records of a UTF-8 file: CSV if it is named .csv or .tsv, otherwise JSON Lines."""
     try:
-        with open_records(path) as file:
+        with path.open(encoding="utf-8-sig", errors="surrogateescape", newline="") as file:
             if is_csv_path(path):
                 yield from _parse_csv(_check_encoding(file), record_type)
             else:

@@ -43,6 +43,8 @@ FROM (
 ORDER BY record_index
 """
 _HASH_SIZE_BYTES: Final = 12
+# Of a row as Python objects.
+_ROW_SIZE_BYTES: Final = 250
 
 
 class ReplyRow(NamedTuple):
@@ -59,10 +61,11 @@ def hash_value(value: bytes) -> bytes:
 
 @dataclass
 class RecordRows:
-    """The rows of a block of records, whose indices count from 0."""
-
     records: list[tuple[int, bytes, bytes, bytes]] = field(default_factory=list)
     aliases: list[tuple[bytes, bytes]] = field(default_factory=list)
+
+    def estimate_size_bytes(self) -> int:
+        return _ROW_SIZE_BYTES * (len(self.records) + len(self.aliases))
 
     def add_record(self, index: int, record: Record) -> None:
         id_hash = hash_value(record.request_id.encode())
@@ -78,6 +81,8 @@ class JobIndex:
         # The file is unlinked, so a killed job leaves nothing behind.
         self._database = sqlite3.connect("")
         self._database.executescript(_SCHEMA)
+        # The leading records that have no rows, because a checkpoint covers them.
+        self.skipped_count = self._skipped_too_long_count = 0
 
     def close(self) -> None:
         self._database.close()
@@ -88,10 +93,12 @@ class JobIndex:
             [(position, *row) for position, row in enumerate(rows, first_position)],
         )
 
-    def add_records(self, rows: RecordRows, first_index: int) -> None:
-        self._database.executemany(
-            f"INSERT INTO records VALUES (? + {first_index}, ?, ?, ?)", rows.records
-        )
+    def skip_records(self, record_count: int, *, too_long_count: int) -> None:
+        """Replace the matching if all saved replies are the first records', and none is refused."""
+        self.skipped_count, self._skipped_too_long_count = record_count, too_long_count
+
+    def add_records(self, rows: RecordRows) -> None:
+        self._database.executemany("INSERT INTO records VALUES (?, ?, ?, ?)", rows.records)
         self._database.executemany("INSERT OR IGNORE INTO aliases VALUES (?, ?)", rows.aliases)
 
     def find_conflicting_record(self) -> int | None:
@@ -170,6 +177,8 @@ class JobIndex:
         row = self._database.execute(f"{query} FROM placements").fetchone()
         certified_count, too_long_count, total_count = (count or 0 for count in row)
         refused_count = total_count - certified_count - too_long_count
+        certified_count += self.skipped_count - self._skipped_too_long_count
+        too_long_count += self._skipped_too_long_count
         return {"certified": certified_count, "too_long": too_long_count, "refused": refused_count}
 
     def is_output_final(self, position_count: int) -> bool:
@@ -177,11 +186,20 @@ class JobIndex:
         rows = self._database.execute(
             "SELECT position, has_stale_fields FROM placements ORDER BY record_index"
         )
-        count = 0
-        for count, row in enumerate(rows, start=1):
+        count = self.skipped_count
+        for count, row in enumerate(rows, start=self.skipped_count + 1):
             if row != (count - 1, False):
                 return False
         return count == position_count
+
+    def is_output_prefix(self, position_count: int) -> bool:
+        """Return whether the lines are the final ones of the first `position_count` records."""
+        query = "SELECT max(record_index) FROM placements"
+        return (
+            self._fetch_number(query) in (None, position_count - 1)
+            and self.is_output_final(position_count)
+            and not self.count_outcomes()["refused"]
+        )
 
     def iterate_placed_lines(
         self, lines: Iterable[bytes], *, is_moved: bool

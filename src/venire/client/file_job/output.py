@@ -51,6 +51,8 @@ class OutputFile:
         self._intact_size_bytes = 0
         self._lacks_newline = False
         self.truncated_id: str | None = None  # Of a last line that a crash has cut off.
+        # The hash of the first `_hashed_size_bytes`, which are all after `repair_end`.
+        self._hash, self._hashed_size_bytes = sha256(), 0
 
     def get_size_bytes(self) -> int:
         return self._version[1] if self._version else 0
@@ -92,6 +94,22 @@ class OutputFile:
             elif not decompressor.is_inside_frame():
                 raise ForeignOutputError(f"{self.name} has a frame that ends inside a line")
 
+    def hash_content(self, size_bytes: int) -> None:
+        self._hash, self._hashed_size_bytes = sha256(), 0
+        with self.path.open("rb") as file:
+            while chunk := file.read(min(_READ_SIZE_BYTES, size_bytes - self._hashed_size_bytes)):
+                self._extend_hash(chunk)
+
+    def predict_digest(self, next_block: bytes) -> tuple[int, bytes]:
+        """Return the size and the digest of the hashed content followed by `next_block`."""
+        extended_hash = self._hash.copy()
+        extended_hash.update(next_block)
+        return self._hashed_size_bytes + len(next_block), extended_hash.digest()
+
+    def accept_hashed_content(self, reply_count: int) -> None:
+        """Replace `iterate_lines` if the content of `hash_content` is known to be intact."""
+        self._intact_size_bytes, self.reply_count = self._hashed_size_bytes, reply_count
+
     def repair_end(self) -> None:
         """Create the file, or remove what a crash has cut off, so that blocks can follow."""
         self._check_version()
@@ -103,11 +121,16 @@ class OutputFile:
             os.close(descriptor)
         self._version = self._read_version()
         sync_directory(self.path.parent)
+        if self._hashed_size_bytes != self.get_size_bytes():
+            self.hash_content(self.get_size_bytes())
         if self._lacks_newline:
-            self.append_frame(compress_frame(b"\n"), reply_count=0)
+            self.append_block(self.convert_frame(compress_frame(b"\n")), reply_count=0)
 
-    def append_frame(self, frame: bytes, *, reply_count: int, is_last: bool = False) -> None:
-        block = frame if self.is_compressed else decompress_frame(frame)
+    def convert_frame(self, frame: bytes) -> bytes:
+        """Return the block that stores the compressed lines of `frame` in this file."""
+        return frame if self.is_compressed else decompress_frame(frame)
+
+    def append_block(self, block: bytes, *, reply_count: int, is_last: bool = False) -> None:
         self._check_version()
         self._unsynced_size_bytes += len(block)
         with self.path.open("ab") as file:
@@ -118,6 +141,7 @@ class OutputFile:
                 self._unsynced_size_bytes = 0
             status = os.fstat(file.fileno())
         self._version = status.st_ino, status.st_size
+        self._extend_hash(block)
         self.reply_count += reply_count
 
     def replace_lines(self, lines: Iterator[bytes]) -> None:
@@ -139,6 +163,10 @@ class OutputFile:
     def get_sibling_path(self, purpose: str) -> Path:
         digest = sha256(os.fsencode(self.path.name)).hexdigest()
         return self.path.with_name(f".venire-{digest[:16]}.{purpose}")
+
+    def _extend_hash(self, data: bytes) -> None:
+        self._hash.update(data)
+        self._hashed_size_bytes += len(data)
 
     def _iterate_data(self, decompressor: StreamDecompressor) -> Iterator[bytes]:
         with suppress(FileNotFoundError), self.path.open("rb") as file:

@@ -1,12 +1,12 @@
 """Checks a job's whole input before anything is submitted, in blocks that workers can take."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+import codecs
+import sys
+from collections.abc import Generator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, NamedTuple
 
-from venire.client.file_job.index import RecordRows
 from venire.client.file_job.records import (
     InputOptions,
     Record,
@@ -14,33 +14,26 @@ from venire.client.file_job.records import (
     check_record,
     encode_records,
 )
-from venire.client.tasks import TaskFactory, take_items
-from venire.model.datasets import (
-    DatasetError,
-    is_csv_path,
-    open_records,
-    parse_json_lines,
-    read_records,
-)
+from venire.client.tasks import take_items
+from venire.model.datasets import DatasetError, is_csv_path, parse_json_lines, read_records
 from venire.protocol.api import InvalidRequestError
 
 if TYPE_CHECKING:
     from venire.client.asynchronous import AsyncClient
 
-_BLOCK_SIZE_BYTES: Final = 1024 * 1024
+# The blocks depend only on the file, because a checkpoint has their digest.
+_BLOCK_SIZE_BYTES: Final = 512 * 1024
 
 
 class CheckSettings(NamedTuple):
     options: InputOptions
     id_prefix: str
-    # Generated IDs cannot conflict, so only a resumed job needs their rows.
-    is_resumed: bool
 
 
 class RecordBlock(NamedTuple):
     data: bytes  # For `RecordSpool`.
     record_count: int
-    rows: RecordRows
+    has_own_ids: bool
     # What is wrong with the record that follows. As a value, it is raised in the input's order.
     error: DatasetError | InvalidRequestError | None
 
@@ -49,50 +42,55 @@ class RecordBlock(NamedTuple):
 class CheckRecords:
     settings: CheckSettings
     # Either lines of JSON, or records of a CSV file, whose rows only a sequential reader can find.
-    lines: list[str]
+    data: bytes
     first_line_number: int
     records: list[RequestRecord]
 
     def get_size_bytes(self) -> int:
-        return sum(map(len, self.lines)) + sum(map(_measure_record, self.records))
+        return len(self.data) + sum(map(_measure_record, self.records))
 
     async def run(self, client: "AsyncClient") -> tuple[RecordBlock, int]:
-        (options, id_prefix, is_resumed), rows = self.settings, RecordRows()
+        options, id_prefix = self.settings
         records: list[Record] = []
         first_error: DatasetError | InvalidRequestError | None = None
-        parsed_records = parse_json_lines(self.lines, RequestRecord, self.first_line_number)
+        lines = (line.decode("utf-8", "surrogateescape") for line in self.data.splitlines(True))
+        parsed_records = parse_json_lines(lines, RequestRecord, self.first_line_number)
         try:
-            for index, parsed in enumerate(self.records or parsed_records):
-                records.append(record := check_record(parsed, options, id_prefix))
-                if is_resumed or not record.has_generated_id:
-                    rows.add_record(index, record)
+            for parsed in self.records or parsed_records:
+                records.append(check_record(parsed, options, id_prefix))
         except (DatasetError, InvalidRequestError) as error:
             first_error = error
         data = encode_records(records)
-        return RecordBlock(data, len(records), rows, first_error), len(data)
+        has_own_ids = not all(record.has_generated_id for record in records)
+        return RecordBlock(data, len(records), has_own_ids, first_error), len(data)
 
 
-@contextmanager
-def open_input(path: Path, settings: CheckSettings) -> Iterator[TaskFactory[RecordBlock]]:
-    """Yield the factory of the tasks that check the file."""
-    line_number = 1
-
-    def take_lines(max_count: int) -> CheckRecords | None:
-        nonlocal line_number
-        lines = take_items(file, max_count, len, _BLOCK_SIZE_BYTES)
-        line_number += len(lines)
-        return CheckRecords(settings, lines, line_number - len(lines), []) if lines else None
-
-    def take_records(max_count: int) -> CheckRecords | None:
-        block = take_items(records, max_count, _measure_record, _BLOCK_SIZE_BYTES)
-        return CheckRecords(settings, [], 0, block) if block else None
-
+def iterate_check_tasks(path: Path, settings: CheckSettings) -> Generator[CheckRecords, None, None]:
     if is_csv_path(path):
         records = read_records(path, RequestRecord)
-        yield take_records
-    else:
-        with open_records(path) as file:
-            yield take_lines
+        while block := take_items(records, sys.maxsize, _measure_record, _BLOCK_SIZE_BYTES):
+            yield CheckRecords(settings, b"", 0, block)
+        return
+    line_number = 1
+    for data in _iterate_line_blocks(path):
+        yield CheckRecords(settings, data, line_number, [])
+        line_number += data.count(b"\n")
+        if b"\r" in data:
+            line_number += data.count(b"\r") - data.count(b"\r\n")
+
+
+def _iterate_line_blocks(path: Path) -> Iterator[bytes]:
+    """Yield whole lines, which end with LF, CR or both."""
+    with path.open("rb") as file:
+        parts = [file.read(len(codecs.BOM_UTF8)).removeprefix(codecs.BOM_UTF8)]
+        while chunk := file.read(_BLOCK_SIZE_BYTES):
+            # An LF may follow the chunk's last CR.
+            if end := (chunk.rfind(b"\n") + 1 or chunk.rfind(b"\r", 0, -1) + 1):
+                yield b"".join([*parts, memoryview(chunk)[:end]])
+                parts.clear()
+            parts.append(chunk[end:])
+    if rest := b"".join(parts):
+        yield rest
 
 
 def _measure_record(record: RequestRecord) -> int:

@@ -5,6 +5,8 @@ import pickle
 import re
 import tempfile
 from collections.abc import Iterator, Mapping
+from hashlib import sha256
+from itertools import islice
 from pathlib import Path
 from typing import Any, Final, NamedTuple, Self
 
@@ -74,6 +76,7 @@ class RecordSpool:
     def __init__(self, directory: Path) -> None:
         self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
         self._block_count = 0
+        self._hash = sha256()
         self.record_count = 0
 
     def close(self) -> None:
@@ -81,20 +84,34 @@ class RecordSpool:
 
     def append_block(self, data: bytes, record_count: int) -> None:
         """`data` is a result of `encode_records`."""
-        pickle.dump(data, self._file)
+        pickle.dump((data, record_count), self._file)
+        self._hash.update(data)
         self._block_count += 1
         self.record_count += record_count
 
-    def iterate_records(self) -> Iterator[Record]:
-        """A later iteration ends this one."""
+    def compute_digest(self) -> bytes:
+        """It is equal for equal records in equal blocks."""
+        return self._hash.digest()
+
+    def iterate_blocks(self) -> Iterator[tuple[bytes, int]]:
+        """Yield the arguments of each `append_block`. A later iteration ends this one."""
         self._file.seek(0)
         for _ in range(self._block_count):
-            data = zstandard.decompress(pickle.load(self._file))
-            yield from msgspec.msgpack.decode(data, type=list[Record])
+            yield pickle.load(self._file)
+
+    def iterate_records(self, first_index: int = 0) -> Iterator[Record]:
+        for data, record_count in self.iterate_blocks():
+            if first_index < record_count:
+                yield from islice(decode_records(data), first_index, None)
+            first_index = max(first_index - record_count, 0)
 
 
 def encode_records(records: list[Record]) -> bytes:
     return zstandard.compress(msgspec.msgpack.encode(records), level=1)
+
+
+def decode_records(data: bytes) -> list[Record]:
+    return msgspec.msgpack.decode(zstandard.decompress(data), type=list[Record])
 
 
 def check_record(record: RequestRecord, options: InputOptions, id_prefix: str) -> Record:

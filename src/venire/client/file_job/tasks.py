@@ -7,9 +7,9 @@ from typing import TYPE_CHECKING, Final, NamedTuple
 from venire.client.bulk import BulkOptions
 from venire.client.compression import LineCompressor
 from venire.client.errors import GatewayError, PrunedError
-from venire.client.file_job.index import Outcome, ReplyRow, hash_value
+from venire.client.file_job.index import Outcome, RecordRows, ReplyRow, hash_value
 from venire.client.file_job.output import ForeignOutputError
-from venire.client.file_job.records import Record
+from venire.client.file_job.records import Record, decode_records
 from venire.client.file_job.request_ids import find_prefix, renew_request_id
 from venire.client.reply_files import decode_saved_reply, encode_saved_reply
 from venire.protocol.api import Submission
@@ -37,6 +37,7 @@ class AnsweredBlock:
     frame: bytes  # Compressed JSON Lines.
     outcomes: list[tuple[int, Outcome]]  # With the record index, for each line of `frame`.
     errors: list[GatewayError]
+    model_ids: set[bytes]
 
 
 @dataclass
@@ -49,7 +50,7 @@ class SubmitRecords:
 
     async def run(self, client: "AsyncClient") -> tuple[AnsweredBlock, int]:
         lines, outcomes = LineCompressor(), dict[int, Outcome]()
-        errors: dict[int, GatewayError] = {}
+        errors, model_ids = dict[int, GatewayError](), set[bytes]()
         line_indices = {item.record_index: index for index, item in enumerate(self.records)}
 
         def store_result(
@@ -62,6 +63,8 @@ class SubmitRecords:
                 )
                 outcomes[record_index] = _get_outcome(result)
                 errors.pop(record_index, None)
+                if isinstance(result.certificate, Certificate):
+                    model_ids.add(result.certificate.evidence.model_id)
             else:
                 errors[record_index] = result
 
@@ -83,7 +86,25 @@ class SubmitRecords:
             if not items:
                 break
         frame, ordered_errors = lines.finish_frame(), [errors[index] for index in sorted(errors)]
-        return AnsweredBlock(frame, sorted(outcomes.items()), ordered_errors), len(frame)
+        return AnsweredBlock(frame, sorted(outcomes.items()), ordered_errors, model_ids), len(frame)
+
+
+@dataclass
+class IndexRecords:
+    data: bytes  # A block of `RecordSpool`.
+    first_index: int
+    # Generated IDs cannot conflict, so only a job with saved replies needs their rows.
+    includes_generated_ids: bool
+
+    def get_size_bytes(self) -> int:
+        return len(self.data)
+
+    async def run(self, client: "AsyncClient") -> tuple[RecordRows, int]:
+        rows = RecordRows()
+        for index, record in enumerate(decode_records(self.data), self.first_index):
+            if self.includes_generated_ids or not record.has_generated_id:
+                rows.add_record(index, record)
+        return rows, rows.estimate_size_bytes()
 
 
 @dataclass
