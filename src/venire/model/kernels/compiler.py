@@ -35,6 +35,12 @@ def compile_function(function: Callable[..., None], *argument_types: Any) -> Any
     return dispatcher.overloads[argument_types]
 
 
+def define_inner_function(function: Callable[..., None]) -> Callable[..., None]:
+    """Return a function whose body Numba copies into the kernel that calls it."""
+    inner_function: Callable[..., None] = njit(function, inline="always")
+    return inner_function
+
+
 def describe_compiler() -> str:
     """Return what a serialized kernel depends on, apart from its source."""
     return repr((sys.version, __version__, cpu_target.target_context.codegen().magic_tuple()))

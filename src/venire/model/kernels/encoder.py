@@ -7,7 +7,7 @@ from numba import types
 
 from venire.model.kernels import matrices, quantization, states
 from venire.model.kernels.backends import Backend
-from venire.model.kernels.compiler import compile_function, define_subroutine
+from venire.model.kernels.compiler import compile_function, define_inner_function, define_subroutine
 from venire.model.kernels.vectors import WORD_SIZE_BYTES
 from venire.model.tensors import Tensor
 from venire.model.transformer.architecture import WIDTH_MULTIPLE
@@ -18,10 +18,25 @@ class Dimensions(NamedTuple):
     state_width: int
     head_width: int
     max_token_count: int
+    token_size_bytes: int
+    # Consecutive sequences with at most this many tokens are the rows of one product.
+    max_stack_row_count: int
+
+
+class Embedding(NamedTuple):
+    """The addresses of what stage 0 reads."""
+
+    words: int  # Only the rows that the tokens need.
+    positions: int
+    second_type: int
+    norm: int
 
 
 class Buffers(NamedTuple):
-    """The addresses of the buffers of `EncoderConfig.compute_scratch_sizes`."""
+    """The addresses of the buffers of `EncoderConfig.compute_scratch_sizes`.
+
+    The first two have the rows of all sequences, and the others those of one stack.
+    """
 
     activation: int
     state: int
@@ -54,13 +69,14 @@ class PackedBlock(NamedTuple):
 
 # The passes over this many rows follow each other while the rows are in the L1 cache.
 CHUNK_ROW_COUNT: Final = 4
-BLOCK_TABLE: Final = types.Array(types.int64, 2, "C")
-ROW_STARTS: Final = types.Array(types.int64, 1, "C")
+TABLE: Final = types.Array(types.int64, 2, "C")
+INDICES: Final = types.Array(types.int64, 1, "C")
 
 
 @cache
 def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
     """Return the result of `compile_function`."""
+    add_values = define_subroutine(states.add_values, backend)
     add_position_bias = define_subroutine(quantization.add_position_bias, backend)
     add_residuals = define_subroutine(states.add_residuals, backend)
     apply_gelu = define_subroutine(
@@ -83,29 +99,16 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
     )
     quantize_rows = define_subroutine(quantization.quantize_rows, backend)
     quantize_scaled_rows = define_subroutine(quantization.quantize_scaled_rows, backend)
+    scale_word = define_subroutine(states.scale_word, backend)
     operand_size_bytes = WORD_SIZE_BYTES // backend.group_size
 
+    @define_inner_function
     def run_blocks(
-        dimensions: Dimensions,
-        blocks: Tensor,
-        embedding_norm: int,
-        buffers: Buffers,
-        row_starts: Tensor,
+        dimensions: Dimensions, blocks: Tensor, buffers: Buffers, row_starts: Tensor
     ) -> None:
-        """Replace `activation`, and leave the final `state`. A row of `blocks` is a `PackedBlock`.
-
-        Sequence `i` has the rows from `row_starts[i]` to `row_starts[i + 1]`. If `embedding_norm`
-        is not 0, the input is the embedded tokens in `updates` instead.
-        """
-        channel_count, width, head_width, max_token_count = dimensions
-        updates, expanded = buffers.updates, buffers.expanded
-        sequence_count, total_count = len(row_starts) - 1, row_starts[-1]
-        if embedding_norm:
-            normalize_tokens(
-                updates, total_count, width, channel_count, embedding_norm, buffers.state
-            )
-        else:
-            decode_state(buffers.activation, total_count, width, buffers.state)
+        """Update the state of one stack."""
+        channel_count, width, head_width, max_token_count, _, _ = dimensions
+        updates, expanded, sequence_count = buffers.updates, buffers.expanded, len(row_starts) - 1
 
         def apply_attention(
             gains: int, bias: int, inner_width: int, first_row: int, token_count: int, count: int
@@ -197,12 +200,51 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
                     chunk = updates + 4 * width * row, min(count - row, CHUNK_ROW_COUNT), width
                     add_residuals(*chunk, residual_gains, state + 2 * width * row)
                     normalize_tokens(*chunk, channel_count, norm, state + 2 * width * row)
-        encode_state(buffers.state, total_count, width, buffers.activation)
 
-    dimensions_type, buffers_type = (
+    def run_stacks(
+        dimensions: Dimensions,
+        blocks: Tensor,
+        buffers: Buffers,
+        row_starts: Tensor,
+        embedding: Embedding,
+        tokens: Tensor,
+        second_starts: Tensor,
+    ) -> None:
+        """Replace `activation`, and leave the final `state`. A row of `blocks` is a `PackedBlock`.
+
+        Sequence `i` has the rows from `row_starts[i]` to `row_starts[i + 1]`. If `tokens` has rows,
+        they are the input instead: each is an index into `embedding.words`, and a multiplier.
+        The tokens of sequence `i` have the second type from its position `second_starts[i]` on.
+        """
+        width, first, sequence_count = dimensions.state_width, 0, len(row_starts) - 1
+        while first < sequence_count:
+            first_row, end = row_starts[first], first + 1
+            max_end_row = first_row + dimensions.max_stack_row_count
+            while end < sequence_count and row_starts[end + 1] <= max_end_row:
+                end += 1
+            state, row_count = buffers.state + 2 * width * first_row, row_starts[end] - first_row
+            activation = buffers.activation + dimensions.token_size_bytes * first_row
+            if len(tokens) == 0:
+                decode_state(activation, row_count, width, state)
+            for index in range(first, end if len(tokens) else first):
+                for row in range(row_starts[index], row_starts[index + 1]):
+                    position, values = row - row_starts[index], buffers.updates
+                    word = embedding.words + width * tokens[row, 0]
+                    scale_word(word, tokens[row, 1], width, values)
+                    add_values(embedding.positions + 2 * width * position, width, values)
+                    if position >= second_starts[index]:
+                        add_values(embedding.second_type, width, values)
+                    shape = 1, width, dimensions.channel_count
+                    normalize_tokens(
+                        values, *shape, embedding.norm, buffers.state + 2 * width * row
+                    )
+            run_blocks(dimensions, blocks, buffers, row_starts[first : end + 1])
+            encode_state(state, row_count, width, activation)
+            first = end
+
+    dimensions_type, buffers_type, embedding_type = (
         types.NamedUniTuple(types.int64, len(record._fields), record)
-        for record in (Dimensions, Buffers)
+        for record in (Dimensions, Buffers, Embedding)
     )
-    return compile_function(
-        run_blocks, dimensions_type, BLOCK_TABLE, types.int64, buffers_type, ROW_STARTS
-    )
+    argument_types = dimensions_type, TABLE, buffers_type, INDICES, embedding_type, TABLE, INDICES
+    return compile_function(run_stacks, *argument_types)

@@ -10,8 +10,26 @@ from venire.model.kernels.vectors import INT8, INT16, INT32, INT64, LANE_COUNT, 
 from venire.model.transformer import architecture as constants
 from venire.model.transformer.architecture import FRACTION_BITS, GAIN_BITS, MAX_UPDATE, MAX_VALUE
 
-# The length of 1,024 centered values, each below 2**22.
-NORM_BIT_COUNT: Final = 27
+_DOUBLE: Final = ir.DoubleType()
+
+
+def scale_word(
+    backend: Backend, word: ir.Value, multiplier: ir.Value, width: ir.Value, values: ir.Value
+) -> None:
+    """Write a token's int32 `values` from the int8 row `word`."""
+    multipliers = backend.broadcast_value(backend.builder.trunc(multiplier, INT32))
+    with backend.emit_loop(backend.count_groups(width, LANE_COUNT)) as index:
+        products = backend.builder.mul(backend.load_int8_vector(word, index), multipliers)
+        vector = backend.shift_right(products, constants.WORD_MULTIPLIER_BITS)
+        backend.store_vector(vector, values, index)
+
+
+def add_values(backend: Backend, addends: ir.Value, count: ir.Value, values: ir.Value) -> None:
+    """Add `count` int16 `addends` to int32 `values`."""
+    with backend.emit_loop(backend.count_groups(count, LANE_COUNT)) as index:
+        vector = backend.resize_lanes(backend.load_vector(addends, index, HALF_VECTOR), INT32)
+        vector = backend.builder.add(backend.load_vector(values, index), vector)
+        backend.store_vector(vector, values, index)
 
 
 def decode_state(
@@ -93,7 +111,7 @@ def normalize_tokens(
             backend.store_vector(centered, row, index)
             wide = backend.resize_lanes(centered, INT64)
             backend.update_variable(squares, "add", builder.mul(wide, wide))
-        root = backend.compute_square_root(backend.sum_lanes(builder.load(squares)), NORM_BIT_COUNT)
+        root = _compute_square_root(backend, backend.sum_lanes(builder.load(squares)))
         norm = builder.add(builder.trunc(root, INT32), INT32(1))
         reciprocals = backend.broadcast_value(builder.udiv(INT32(1 << 2 * FRACTION_BITS), norm))
 
@@ -104,3 +122,17 @@ def normalize_tokens(
             vector = builder.add(products, backend.load_vector(biases, index))
             vector = backend.saturate_int16(backend.shift_rounded(vector, GAIN_BITS), MAX_VALUE)
             backend.store_vector(vector, backend.select_row(state, token, width, 2), index)
+
+
+def _compute_square_root(backend: Backend, radicand: ir.Value) -> ir.Value:
+    """Return the exact integer root of an int64 of at most 2**54: 1,024 squares of 22 bits.
+
+    The root of a double is only the estimate, which is within 1 in every rounding mode.
+    """
+    builder = backend.builder
+    estimate = backend.call_intrinsic("llvm.sqrt.f64", _DOUBLE, builder.sitofp(radicand, _DOUBLE))
+    root = builder.add(builder.fptosi(estimate, INT64), INT64(1))
+    for _ in range(2):
+        is_too_large = builder.icmp_signed(">", builder.mul(root, root), radicand)
+        root = builder.sub(root, builder.zext(is_too_large, INT64))
+    return root

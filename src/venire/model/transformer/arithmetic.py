@@ -6,6 +6,7 @@ The bounds in `architecture` show that the kernels' narrower types hold the same
 
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 
 import numpy as np
 
@@ -207,17 +208,25 @@ def decode_state(activation: bytes, token_size_bytes: int) -> Tensor:
     return saturate_values(shift_rounded(products, constants.LEVEL_BITS))
 
 
-def run_head(weights: EncoderWeights, state: Tensor) -> bytes:
-    """Return the encoded embedding or logits."""
-    config = weights.config
+def run_head(weights: EncoderWeights, state: Tensor, row_starts: Sequence[int]) -> list[bytes]:
+    """Return the encoded embedding or logits of each sequence that `row_starts` delimits."""
+    config, bounds = weights.config, list(pairwise(row_starts))
     if config.head_kind == "tokens":
-        return _apply_dense(weights, "classifier", state.astype(np.int64)).astype(">i4").tobytes()
-    tokens = state if config.head_kind == "mean_embedding" else state[:1]
-    pooled = divide_rounded(tokens.sum(axis=0, dtype=np.int32).astype(np.int64), len(tokens))
+        logits = _apply_dense(weights, "classifier", state.astype(np.int64)).astype(">i4")
+        return [logits[start:end].tobytes() for start, end in bounds]
+    if config.head_kind == "mean_embedding":
+        sums = [state[start:end].sum(axis=0, dtype=np.int32) for start, end in bounds]
+        pooled = divide_rounded(np.array(sums, np.int64), np.diff(row_starts)[:, None])
+    else:
+        pooled = state[list(row_starts[:-1])].astype(np.int64)
     if not config.label_count:
-        return encode_embedding(apply_affine(weights, "output", pooled)[: config.channel_count])
+        return encode_embeddings(apply_affine(weights, "output", pooled)[:, : config.channel_count])
+    return [_classify_vector(weights, row) for row in pooled]
+
+
+def _classify_vector(weights: EncoderWeights, pooled: Tensor) -> bytes:
     hidden = _apply_dense(weights, "pooler", pooled)
-    if config.head_kind == "tanh":
+    if weights.config.head_kind == "tanh":
         indices = shift_rounded(np.abs(hidden), constants.TANH_INDEX_SHIFT)
         hidden = np.sign(hidden) * weights.tensors["tanh_table"].take(indices, mode="clip")
     else:
@@ -225,10 +234,11 @@ def run_head(weights: EncoderWeights, state: Tensor) -> bytes:
     return encode_logits(_apply_dense(weights, "classifier", hidden).tolist())
 
 
-def encode_embedding(values: Tensor) -> bytes:
-    # The norm has 8 fractional bits and is rounded up, so no value exceeds EMBEDDING_SCALE.
-    norm = math.isqrt(int(values @ values) << 16) + 1
-    return divide_rounded(values * (EMBEDDING_SCALE << 8), norm).astype(">i2").tobytes()
+def encode_embeddings(values: Tensor) -> list[bytes]:
+    # A norm has 8 fractional bits and is rounded up, so no value exceeds EMBEDDING_SCALE.
+    norms = np.array([[math.isqrt(int(row @ row) << 16) + 1] for row in values])
+    units = divide_rounded(values * (EMBEDDING_SCALE << 8), norms).astype(">i2")
+    return [row.tobytes() for row in units]
 
 
 def _apply_dense(weights: EncoderWeights, name: str, values: Tensor) -> Tensor:

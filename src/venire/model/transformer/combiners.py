@@ -11,7 +11,7 @@ from typing import Final
 import numpy as np
 
 from venire.model.tensors import Tensor
-from venire.model.transformer.arithmetic import divide_rounded, encode_embedding, saturate_values
+from venire.model.transformer.arithmetic import divide_rounded, encode_embeddings, saturate_values
 from venire.model.transformer.windows import Windows
 from venire.protocol.manifest import OUTPUT_HEADER, SPAN_FORMAT, ModelManifest, encode_logits
 from venire.protocol.output import CONFIDENCE_SCALE, LOGIT_FRACTION_BITS, list_entity_types
@@ -73,7 +73,9 @@ class VectorCombiner(Combiner):
         if not self._manifest.is_embedding:
             return encode_logits(saturate_values(values, 2**31 - 1).tolist())
         values = saturate_values(values)
-        return encode_embedding(values) if window_count > 1 else values.astype(">i2").tobytes()
+        if window_count > 1:
+            return encode_embeddings(values[None])[0]
+        return values.astype(">i2").tobytes()
 
     def get_max_size(self) -> int:
         assert self._manifest.profile is not None

@@ -8,9 +8,15 @@ from venire.model.kernels.backends import Backend
 from venire.model.kernels.encoder import compile_encoder_kernel
 from venire.model.kernels.vectors import VECTOR_SIZE_BYTES
 from venire.model.segments import Footprint, MappedSegment, SegmentCache, StoredTable
-from venire.model.transformer.architecture import EncoderConfig
+from venire.model.transformer.architecture import EncoderConfig, pad_width
 from venire.model.transformer.reference import LAST_INDEX, ReferenceEncoder, StageSource
-from venire.model.transformer.stacks import StackRunner, align_size, pack_tensors
+from venire.model.transformer.stacks import (
+    MAX_CALL_TOKEN_COUNT,
+    StackRunner,
+    align_size,
+    lay_out_scratch,
+    pack_tensors,
+)
 from venire.model.transformer.weights import EncoderWeights, estimate_tokenizer_size
 from venire.model.weights import Model, Outline
 from venire.protocol.limits import SEGMENT_COUNT
@@ -32,7 +38,7 @@ class TunedEncoder(ReferenceEncoder):
         tensors: dict[str, Any] = {"words": StoredTable(weights.tensors["words"], directory)}
         for segment in self._segments:
             tensors |= segment.tensors
-        # NumPy computes the embedding and the head, from these copies of their tensors.
+        # NumPy gathers the words and computes the head, from these copies of their tensors.
         self._weights = weights._replace(tensors=tensors)
         kernel = compile_encoder_kernel(backend, weights.arithmetic_version)  # type: ignore[arg-type]
         self._runner = StackRunner(kernel.entry_point, self._weights, weights)
@@ -43,8 +49,8 @@ class TunedEncoder(ReferenceEncoder):
         with self._cache.load_segment(self._segments[stage_index], self._scratch_bytes):
             return [
                 output
-                for stack in self._runner.split_stacks(sources)
-                for output in self._runner.run_stack(blocks, stack, has_head=has_head)
+                for group in self._runner.split_sources(sources)
+                for output in self._runner.run_sequences(blocks, group, has_head=has_head)
             ]
 
 
@@ -67,9 +73,9 @@ def estimate_encoder_footprint(outline: Outline, config: EncoderConfig) -> Footp
 
 
 def _compute_scratch_size(config: EncoderConfig) -> int:
-    sizes = config.compute_scratch_sizes(config.max_token_count)
-    # NumPy holds the embedded tokens, which have the size of "updates".
-    return sum(sizes.values()) + sizes["updates"]
+    layout = lay_out_scratch(config, MAX_CALL_TOKEN_COUNT, pad_width(config.max_token_count))
+    # The rows of the table of words are in memory twice while they are joined.
+    return layout[-1] + 2 * MAX_CALL_TOKEN_COUNT * config.state_width
 
 
 def _list_segment_tensors(outline: Outline, config: EncoderConfig) -> list[list[str]]:

@@ -123,7 +123,7 @@ class ReferenceEncoder:
         for block_index in self._segment_blocks[stage_index]:
             state = arithmetic.run_block(weights, block_index, state)
         if stage_index == LAST_INDEX:
-            return arithmetic.run_head(weights, state)
+            return arithmetic.run_head(weights, state, [0, len(state)])[0]
         return arithmetic.encode_state(state)
 
 

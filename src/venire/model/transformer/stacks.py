@@ -3,23 +3,28 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise
-from typing import Final
+from typing import Final, cast
 
 import numpy as np
 
 from venire.model.kernels.backends import Backend
-from venire.model.kernels.encoder import Buffers, Dimensions, PackedBlock
+from venire.model.kernels.encoder import Buffers, Dimensions, Embedding, PackedBlock
 from venire.model.kernels.matrices import pack_matrix
 from venire.model.kernels.vectors import VECTOR_SIZE_BYTES
 from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
-from venire.model.transformer.architecture import MAX_TOKEN_COUNT, EncoderConfig
+from venire.model.transformer.architecture import MAX_TOKEN_COUNT, EncoderConfig, pad_width
 from venire.model.transformer.reference import StageSource
 from venire.model.transformer.weights import EncoderWeights
+from venire.model.transformer.windows import TokenSequence
 
 # Sequences share one pass over the weights up to this many tokens. More gain nothing, and the
 # operands of a product would leave the L2 cache: journal/model-families.md.
 MAX_STACK_TOKEN_COUNT: Final = 256
+# The interpreter has cold caches after each call of the kernel, so one call runs several stacks.
+MAX_CALL_TOKEN_COUNT: Final = 2 * MAX_TOKEN_COUNT
+_NO_TOKENS: Final = np.empty((0, 2), np.int64)
+_NO_INDICES: Final = np.empty(0, np.int64)
 
 
 class StackRunner:
@@ -28,63 +33,83 @@ class StackRunner:
     def __init__(
         self, run_kernel: Callable[..., None], packed: EncoderWeights, source: EncoderWeights
     ) -> None:
-        """`packed` has the tensors of `pack_tensors`, which are read only by `run_stack`."""
+        """`packed` has the tensors of `pack_tensors`, which are read only by `run_sequences`."""
         config = self._config = packed.config
         self._run_kernel, self._weights = run_kernel, packed
         self._dimensions = Dimensions(
-            config.channel_count, config.state_width, config.head_width, config.max_token_count
+            config.channel_count,
+            config.state_width,
+            config.head_width,
+            config.max_token_count,
+            config.token_size_bytes,
+            min(MAX_STACK_TOKEN_COUNT, config.max_token_count),
         )
-        self._embedding_norm = packed.tensors["embedding.norm"].ctypes.data
+        addresses = (
+            packed.tensors[name].ctypes.data if name in packed.tensors else 0
+            for name in ("positions", "second_type", "embedding.norm")
+        )
+        self._embedding = Embedding(0, *addresses)
         blocks = [self._locate_block(index, source) for index in range(config.block_count)]
         self.block_table = np.array(blocks, np.int64)
 
-    def split_stacks(self, sources: Iterable[StageSource]) -> Iterator[list[StageSource]]:
-        max_row_count = min(MAX_STACK_TOKEN_COUNT, self._config.max_token_count)
-        stack: list[StageSource] = []
-        row_count = 0
-        for source in sources:
-            row_count += (token_count := self._count_tokens(source))
-            if stack and row_count > max_row_count:
-                yield stack
-                stack, row_count = [], token_count
-            stack.append(source)
-        if stack:
-            yield stack
+    def split_sources(
+        self, sources: Sequence[StageSource], max_token_count: int = MAX_CALL_TOKEN_COUNT
+    ) -> Iterator[Sequence[StageSource]]:
+        start = total_count = 0
+        for index, token_count in enumerate(self._count_tokens(sources)):
+            total_count += token_count
+            if index and total_count > max_token_count:
+                yield sources[start:index]
+                start, total_count = index, token_count
+        yield sources[start:]
 
-    def run_stack(
-        self, blocks: Tensor, stack: Sequence[StageSource], *, has_head: bool
+    def run_sequences(
+        self, blocks: Tensor, sources: Sequence[StageSource], *, has_head: bool
     ) -> list[bytes]:
         """Run rows of `block_table`. Return each encoded state, or each result of `run_head`."""
-        config = self._config
-        row_starts = list(accumulate(map(self._count_tokens, stack), initial=0))
-        *offsets, total_size = _lay_out_scratch(config, row_starts[-1])
+        dimensions, token_counts = self._dimensions, self._count_tokens(sources)
+        row_starts = list(accumulate(token_counts, initial=0))
+        row_count = row_starts[-1]
+        stack_row_count = max(min(row_count, dimensions.max_stack_row_count), *token_counts)
+        *offsets, total_size = lay_out_scratch(
+            self._config, pad_width(row_count), pad_width(stack_row_count)
+        )
         scratch = np.empty(total_size + VECTOR_SIZE_BYTES, np.uint8)
-        origin, memory = scratch.ctypes.data, scratch.data
-        start = align_size(origin)
+        start = align_size(origin := scratch.ctypes.data)
         buffers = Buffers(*[start + offset for offset in offsets])
-        has_states = isinstance(stack[0], bytes)
-        offset = (buffers.activation if has_states else buffers.updates) - origin
-        for source in stack:
-            if not isinstance(source, bytes):
-                source = arithmetic.embed_tokens(self._weights, *source).tobytes()
-            memory[offset : offset + len(source)] = source
-            offset += len(source)
-        embedding_norm = 0 if has_states else self._embedding_norm
-        self._run_kernel(self._dimensions, blocks, embedding_norm, buffers, np.array(row_starts))
+        activations, size = scratch.data[buffers.activation - origin :], dimensions.token_size_bytes
+        arguments = dimensions, blocks, buffers, np.array(row_starts)
+        if isinstance(sources[0], bytes):
+            for first, source in zip(row_starts, sources, strict=False):
+                activations[first * size : first * size + len(source)] = source  # type: ignore[assignment]
+            self._run_kernel(*arguments, self._embedding, _NO_TOKENS, _NO_INDICES)
+        else:
+            words, *tokens = self._gather_tokens(cast("Sequence[TokenSequence]", sources))
+            self._run_kernel(*arguments, self._embedding._replace(words=words.ctypes.data), *tokens)
         if not has_head:
-            rows, size = memory[buffers.activation - origin :], config.token_size_bytes
-            return [bytes(rows[first * size : end * size]) for first, end in pairwise(row_starts)]
-        shape = row_starts[-1], config.state_width
+            return [
+                bytes(activations[first * size : end * size]) for first, end in pairwise(row_starts)
+            ]
+        shape = row_count, dimensions.state_width
         state: Tensor = np.ndarray(shape, np.int16, scratch, buffers.state - origin)
-        return [
-            arithmetic.run_head(self._weights, state[first:end])
-            for first, end in pairwise(row_starts)
-        ]
+        return arithmetic.run_head(self._weights, state, row_starts)
 
-    def _count_tokens(self, source: StageSource) -> int:
-        if isinstance(source, bytes):
-            return len(source) // self._config.token_size_bytes
-        return len(source.token_ids)
+    def _gather_tokens(self, sequences: Sequence[TokenSequence]) -> tuple[Tensor, Tensor, Tensor]:
+        """Return the distinct rows of the table of words, `tokens` and `second_starts`."""
+        tensors = self._weights.tensors
+        token_ids = np.array([token_id for item in sequences for token_id in item.token_ids])
+        distinct_ids, indices = np.unique(token_ids, return_inverse=True)
+        tokens = np.empty((len(token_ids), 2), np.int64)
+        tokens[:, 0], tokens[:, 1:] = indices, tensors["word_multipliers"][token_ids]
+        second_starts = [MAX_TOKEN_COUNT if start is None else start for _, start in sequences]
+        return np.ascontiguousarray(tensors["words"][distinct_ids]), tokens, np.array(second_starts)
+
+    def _count_tokens(self, sources: Sequence[StageSource]) -> list[int]:
+        size = self._dimensions.token_size_bytes
+        return [
+            len(item) // size if isinstance(item, bytes) else len(item.token_ids)
+            for item in sources
+        ]
 
     def _locate_block(self, index: int, source: EncoderWeights) -> PackedBlock:
         config = source.config
@@ -128,8 +153,9 @@ def align_size(size: int) -> int:
     return size + -size % VECTOR_SIZE_BYTES
 
 
-@lru_cache(4 * MAX_TOKEN_COUNT)
-def _lay_out_scratch(config: EncoderConfig, token_count: int) -> list[int]:
+@lru_cache(1024)
+def lay_out_scratch(config: EncoderConfig, row_count: int, stack_row_count: int) -> list[int]:
     """Return the offset of each buffer, followed by the total size."""
-    sizes = config.compute_scratch_sizes(token_count)
+    sizes, all_sizes = map(config.compute_scratch_sizes, (stack_row_count, row_count))
+    sizes |= {name: all_sizes[name] for name in ("activation", "state")}
     return list(accumulate((align_size(sizes[name]) for name in Buffers._fields), initial=0))

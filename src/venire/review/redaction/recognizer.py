@@ -21,7 +21,7 @@ from venire.conda import get_cache_directory
 from venire.model.hub import limit_hub_timeout
 from venire.model.transformer.architecture import MAX_TOKEN_COUNT
 from venire.model.transformer.packed_file import load_packed_encoder
-from venire.model.transformer.stacks import StackRunner
+from venire.model.transformer.stacks import MAX_STACK_TOKEN_COUNT, StackRunner
 from venire.model.transformer.weights import EncoderWeights
 from venire.model.transformer.windows import TokenSequence
 from venire.review.errors import RecognizerError
@@ -54,9 +54,10 @@ def tag_entities(texts: Sequence[str]) -> list[dict[int, str]]:
         return []
     tokenizer, runner = _load_model()
     encodings = [tokenizer.encode(text) for text in texts]
-    stacks = runner.split_stacks(TokenSequence(encoding.ids) for encoding in encodings)
+    sequences = [TokenSequence(encoding.ids) for encoding in encodings]
+    run_stack = partial(runner.run_sequences, runner.block_table, has_head=True)
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        outputs = executor.map(partial(runner.run_stack, runner.block_table, has_head=True), stacks)
+        outputs = executor.map(run_stack, runner.split_sources(sequences, MAX_STACK_TOKEN_COUNT))
         return [
             {
                 start: _LABELS[index][2:]

@@ -38,9 +38,7 @@ class Tokenizer(ABC):
         """Return the IDs of all tokens of `text`, between the start token and the end token."""
         token_ids = [self.start_id]
         for _, part, literal in self._split_literals(text.decode(errors="ignore")):
-            for pieces in self._encode_words(self._normalize_text(part)):
-                for piece in pieces:
-                    token_ids.append(piece[0])
+            token_ids += self._list_token_ids(self._normalize_text(part))
             if literal:
                 token_ids.append(self._token_ids[literal[0]])
         return [*token_ids, self.end_id]
@@ -90,6 +88,10 @@ class Tokenizer(ABC):
 
     def _normalize_text(self, text: str) -> str:
         return text
+
+    @abstractmethod
+    def _list_token_ids(self, text: str) -> list[int]:
+        """Return only the IDs of `_encode_words`, which takes several times as long."""
 
     @abstractmethod
     def _encode_words(self, text: str) -> Iterator[list[Piece]]:

@@ -42,9 +42,19 @@ class BytePairTokenizer(Tokenizer):
             return part
         return part[: len(part.translate(self._class_table).rstrip("W "))]
 
+    def _choose_prefix(self, text: str) -> str:
+        return " " if self._has_prefix_space and text[:1] not in ("", " ") else ""
+
+    def _list_token_ids(self, text: str) -> list[int]:
+        text = self._choose_prefix(text) + text
+        return [
+            piece[0]
+            for match in _WORD_PATTERN.finditer(text.translate(self._class_table))
+            for piece in self._split_word(text[match.start() : match.end()].encode())
+        ]
+
     def _encode_words(self, text: str) -> Iterator[list[Piece]]:
-        prefix = " " if self._has_prefix_space and text[:1] not in ("", " ") else ""
-        text = prefix + text
+        text = (prefix := self._choose_prefix(text)) + text
         for match in _WORD_PATTERN.finditer(text.translate(self._class_table)):
             word = text[match.start() : match.end()]
             data, word_start = word.encode(), match.start() - len(prefix)

@@ -71,6 +71,13 @@ class UnigramTokenizer(Tokenizer):
                     return self._replacements[prefix]
         return cluster.translate(self._character_replacements)
 
+    def _list_token_ids(self, text: str) -> list[int]:
+        return [
+            piece[0]
+            for word in self._word_pattern.findall(text)
+            for piece in self._split_word(WORD_PREFIX + word.removeprefix(WORD_PREFIX))
+        ]
+
     def _encode_words(self, text: str) -> Iterator[list[Piece]]:
         for match in self._word_pattern.finditer(text):
             word = WORD_PREFIX + match[0].removeprefix(WORD_PREFIX)

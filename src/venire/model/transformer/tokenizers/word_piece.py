@@ -29,19 +29,29 @@ class WordPieceTokenizer(Tokenizer):
     def _normalize_text(self, text: str) -> str:
         return self._deleted_pattern.sub("", text).translate(self._replacements)
 
+    def _list_token_ids(self, text: str) -> list[int]:
+        token_ids, get_id = [], self._token_ids.get
+        for word in self._word_pattern.findall(text):
+            if (token_id := get_id(word)) is not None and len(word) <= MAX_WORD_LENGTH:
+                token_ids.append(token_id)
+            else:
+                token_ids += [piece[0] for piece in self._split_word(word, 0, len(word))]
+        return token_ids
+
     def _encode_words(self, text: str) -> Iterator[list[Piece]]:
-        for match in self._word_pattern.finditer(text):
-            start, word_end = match.span()
-            pieces, piece_ids = [], self._token_ids
-            end = word_end if word_end - start <= MAX_WORD_LENGTH else start
-            while start < end:
-                if (token_id := piece_ids.get(text[start:end])) is None:
-                    end -= 1
-                    continue
-                pieces.append((token_id, start, end))
-                start, end = end, min(word_end, end + self._max_continuation_length)
-                piece_ids = self._continuation_ids
-            yield pieces if start == word_end else [(self._unknown_id, *match.span())]
+        return (self._split_word(text, *item.span()) for item in self._word_pattern.finditer(text))
+
+    def _split_word(self, text: str, word_start: int, word_end: int) -> list[Piece]:
+        pieces, piece_ids, start = [], self._token_ids, word_start
+        end = word_end if word_end - start <= MAX_WORD_LENGTH else start
+        while start < end:
+            if (token_id := piece_ids.get(text[start:end])) is None:
+                end -= 1
+                continue
+            pieces.append((token_id, start, end))
+            start, end = end, min(word_end, end + self._max_continuation_length)
+            piece_ids = self._continuation_ids
+        return pieces if start == word_end else [(self._unknown_id, word_start, word_end)]
 
 
 def _format_complement(ranges: Sequence[tuple[int, int]]) -> str:
