@@ -41,7 +41,7 @@ def test_every_strategy_is_tolerated_and_sanctioned(start_cluster):
     cluster = start_cluster(28, gateway_count=1, signer_count=1, starts_honest=True)
     nodes = [
         cluster.add_nodes(1, dishonest_share=1, strategy=strategy)[0]
-        for strategy in (*REPLY_STRATEGY_NAMES, "mixed")
+        for strategy in (*REPLY_STRATEGY_NAMES, "mixed-replies")
     ]
     cluster.up()
     options = "--rate 600 --duration 20 --warm-up 1 --paused 0 --churn 0 --json --dir"
@@ -52,7 +52,7 @@ def test_every_strategy_is_tolerated_and_sanctioned(start_cluster):
     assert fetch_status(cluster.config_path).node_state_counts["quarantined"] >= 1
     assert report["nodes"]["min_vote_count"] > 0
     statuses = {node.strategy: read_status(node.data_directory).status for node in nodes}
-    del statuses["mixed"]
+    del statuses["mixed-replies"]
     for strategy in ("delay", "intermittent", "answer-probes-only"):
         assert statuses.pop(strategy) != "evicted"
     assert statuses == {

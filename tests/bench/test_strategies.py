@@ -185,7 +185,8 @@ async def test_delaying_node_is_late_only_while_it_stays_reliable(create_node, t
 
 
 async def test_mixed_nodes_follow_different_strategies(create_node, task):
-    assert {len(await collect_replies(create_node("mixed"), task)) for _ in range(30)} == {0, 1, 2}
+    nodes = (create_node("mixed-replies") for _ in range(30))
+    assert {len(await collect_replies(node, task)) for node in nodes} == {0, 1, 2}
 
 
 async def test_acknowledging_node_states_times_up_to_the_deadline_and_never_replies(

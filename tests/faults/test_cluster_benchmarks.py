@@ -1,5 +1,6 @@
 """The benchmarks of whole networks and the plots, at a tiny size."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -54,7 +55,8 @@ def test_distributed_benchmark_runs_on_one_machine(tmp_path):
         f"benchmarks.distributed --host 127.0.0.1 --dir {tmp_path}/run --rate 300 --duration 3 "
         "--warm-up 5 --strategy withhold 127.0.0.1=log,log,log,signer,gateway,load,20"
     )
-    for expected in ("limit per minute", "slowest tenth", "    127.0.0.1 ", "Mbit/s", "passed"):
+    assert re.search(r"^ +127\.0\.0\.1 .* \(20 nodes\)$", output, re.MULTILINE)
+    for expected in ("limit per minute", "slowest tenth", "Mbit/s", "passed"):
         assert expected in output
     assert "ready" in run_module(f"benchmarks.distributed.timeline {tmp_path}/run")
 

@@ -145,9 +145,10 @@ def _describe_machines(machines: Sequence[MachineReport]) -> Iterator[tuple[str,
             yield f"  mean of {len(group)}", f"{_format_means(group)}  {', '.join(roles)}"
         for machine in group:
             cores = {role: count for role, count in machine.role_cores.items() if role in roles}
+            suffix = f" ({machine.node_count} nodes)" if machine.node_count else ""
             yield (
                 f"    {machine.name[:15]}",
-                f"{_format_means([machine])}  {_format_mapping(cores, '.2f')}",
+                f"{_format_means([machine])}  {_format_mapping(cores, '.2f')}{suffix}",
             )
 
 

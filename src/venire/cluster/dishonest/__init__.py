@@ -24,9 +24,18 @@ STATEMENT_STRATEGY_NAMES: Final = tuple(
     for suffix in ("", WAVES_SUFFIX)
     for name in ("acknowledge-only", "postpone", "decline", "claim-fastest")
 )
-# With "mixed", each node follows one of these.
-MIXED_STRATEGY_NAMES: Final = (*REPLY_STRATEGY_NAMES, *STATEMENT_STRATEGY_NAMES)
-STRATEGY_NAMES: Final = (*REPLY_STRATEGY_NAMES, "mixed", *STATEMENT_STRATEGY_NAMES, "feign-queue")
+# In a mix, each node follows one of its strategies.
+STRATEGY_MIXES: Final = {
+    "mixed-replies": REPLY_STRATEGY_NAMES,
+    "mixed": (*REPLY_STRATEGY_NAMES, *STATEMENT_STRATEGY_NAMES),
+}
+STRATEGY_NAMES: Final = (
+    *REPLY_STRATEGY_NAMES,
+    "mixed-replies",
+    *STATEMENT_STRATEGY_NAMES,
+    "feign-queue",
+    "mixed",
+)
 
 
 def create_dishonest_node(

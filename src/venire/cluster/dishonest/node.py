@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 from typing import Final
 
-from venire.cluster.dishonest import MIXED_STRATEGY_NAMES, WAVES_SUFFIX, statements, strategies
+from venire.cluster.dishonest import STRATEGY_MIXES, WAVES_SUFFIX, statements, strategies
 from venire.node.config import NodeConfig
 from venire.node.execution import TaskResult
 from venire.node.machine import Machine
@@ -39,10 +39,9 @@ class DishonestNode(Node):
         self, config: NodeConfig, strategy_name: str, switch_path: Path, machine: Machine | None
     ) -> None:
         super().__init__(config, machine)
-        if strategy_name == "mixed":
+        if names := STRATEGY_MIXES.get(strategy_name):
             # The key selects one strategy: a node that alternated would soon be evicted.
-            index = int.from_bytes(self.identity.join.public_key[-4:]) % len(MIXED_STRATEGY_NAMES)
-            strategy_name = MIXED_STRATEGY_NAMES[index]
+            strategy_name = names[int.from_bytes(self.identity.join.public_key[-4:]) % len(names)]
         self._strategy = STRATEGIES[strategy_name.removesuffix(WAVES_SUFFIX)](self)
         self._has_waves = strategy_name.endswith(WAVES_SUFFIX)
         self._switch_path = switch_path

@@ -7,7 +7,7 @@ from typing import Final
 @dataclass(frozen=True, kw_only=True)
 class Requirements:
     # None means that every node is honest.
-    strategy: str | None = "mixed"
+    strategy: str | None = "mixed-replies"
     # Pauses, churn, and the switch of the dishonest nodes during the warm-up.
     has_fault_mix: bool = True
     has_firewall: bool = False
@@ -27,6 +27,7 @@ SCENARIOS: Final = {
     "single-failure": Requirements(is_https=True),
     "mass-failure": Requirements(strategy=None, has_fault_mix=False),
     "mass-withholding": Requirements(strategy="withhold", has_fault_mix=False),
+    "false-estimates": Requirements(strategy="mixed"),
     "gateway-steps": Requirements(reserves_gateway=True),
     # The fault mix would resume the nodes that this scenario pauses.
     "no-quorum": Requirements(has_fault_mix=False),

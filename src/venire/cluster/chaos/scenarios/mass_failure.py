@@ -8,12 +8,12 @@ from venire.cluster.chaos.trial import Trial
 DESCRIPTION: Final = "49% of nodes, 1 gateway, 2 signers and the log leader killed"
 
 
-def select_targets(trial: Trial) -> list[str]:
+def select_targets(trial: Trial, *, node_share: float = 0.49) -> list[str]:
     return [
         trial.order_log_members()[0],
         trial.random.choice(trial.gateways),
         *trial.random.sample(trial.signers, 2),
-        *trial.sample_nodes(0.49),
+        *trial.sample_nodes(node_share),
     ]
 
 
