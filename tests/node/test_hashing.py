@@ -21,11 +21,13 @@ def test_kernel_matches_the_protocol_for_every_padding_and_leaf_count():
         assert compute_activation_root(keyed_salts, activations) == expected
 
 
-@pytest.mark.parametrize("leaf_count", [1, 7, 8, 17, 255, 256])
+@pytest.mark.parametrize("leaf_count", [1, 7, 8, 17, 33, 255, 256])
 def test_input_root_matches_the_protocol(leaf_count):
     random = Random(leaf_count)
     keyed_salts = [random.randbytes(64) for _ in range(leaf_count)]
-    texts = [random.randbytes(random.randrange(300)) for _ in range(leaf_count)]
+    # Lanes of unequal lengths. The largest batch has every padding.
+    texts = [random.randbytes(200 + index * 37 % 256) for index in range(leaf_count)]
+    texts[::5] = [text[: index * 3] for index, text in enumerate(texts[::5])]
     tree = build_input_tree(
         request_keys=[item[:32] for item in keyed_salts],
         input_commitments=[

@@ -22,7 +22,7 @@ from venire.model.segments import Footprint, SegmentCache
 from venire.model.transformer.engine import TunedEncoder, estimate_encoder_footprint
 from venire.model.weights import Model, Outline, Weights, derive_earlier_model
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.packing import PackedBytes, join_items
+from venire.protocol.packing import PackedBytes, join_items, list_offsets
 
 
 class Engine(BaseEngine):
@@ -63,7 +63,8 @@ class Engine(BaseEngine):
         return [self, variant]
 
     def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> Sequence[bytes]:
-        if segment_index == 0 and isinstance(self._network, TunedMixer):
+        is_embedded = segment_index == 0 and isinstance(self._network, TunedMixer)
+        if is_embedded and not all(map(bytes.isascii, inputs)):
             version = self.model.manifest.arithmetic_version
             inputs = [replace_typography(text, version) for text in inputs]
         return self._network.run_segment(segment_index, inputs)
@@ -78,7 +79,7 @@ def estimate_footprint(outline: Outline) -> Footprint:
 
 class TunedMixer:
     def __init__(self, weights: Weights, backend: type[Backend]) -> None:
-        self._embed_text = compile_embedding_kernel()
+        self._embed_texts = compile_embedding_kernel()
         run_lengths = choose_run_lengths(weights) if backend is Avx2Backend else None
         self._run_layers = compile_layer_kernel(backend, run_lengths)  # type: ignore[arg-type]
         self._run_head = compile_head_kernel()
@@ -91,8 +92,7 @@ class TunedMixer:
     def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> Sequence[bytes]:
         if segment_index == 0:
             activations = bytearray(len(inputs) * ACTIVATION_SIZE_BYTES)
-            for index, text in enumerate(inputs):
-                self._embed_text(self._embeddings, text, activations, index)
+            self._embed_texts(self._embeddings, b"".join(inputs), list_offsets(inputs), activations)
         else:
             activations = bytearray(join_items(inputs))
         self._run_layers(self._segments[segment_index], activations)

@@ -15,17 +15,17 @@ from numba.core import cgutils
 
 from venire.model.kernels.compiler import (
     INPUT_BUFFER,
+    OFFSET_BUFFER,
     OUTPUT_BUFFER,
     compile_kernel,
     define_intrinsic,
     define_stack_allocator,
 )
 from venire.model.kernels.target import detect_target_features
-from venire.model.kernels.vectors import INT32, LANE_COUNT, VECTOR, VectorBuilder
+from venire.model.kernels.vectors import INT32, INT64, LANE_COUNT, VECTOR, VectorBuilder
 from venire.protocol.encoding import HASH_SIZE_BYTES, encode_tag
-from venire.protocol.packing import find_item_size, join_items
+from venire.protocol.packing import PackedBytes, find_item_size, join_items, list_offsets
 from venire.protocol.requests import (
-    INPUT_TAG,
     build_activation_tree,
     build_input_tree,
     compute_input_commitment,
@@ -34,8 +34,19 @@ from venire.protocol.requests import (
 # With fewer leaves, most lanes are idle and hashlib is as fast.
 _MIN_LEAF_COUNT: Final = 8
 _KEYED_SALT_SIZE_BYTES: Final = 2 * HASH_SIZE_BYTES
-_LEAF_TAG: Final = encode_tag("activation")
-_NODE_TAG: Final = encode_tag("node")
+# The kernel holds an offset, and a length in bits, in 32 bits.
+_MAX_DATA_SIZE_BYTES: Final = 2**28
+_NO_OFFSETS: Final = list_offsets(())
+
+# The kinds of messages. After the tag come a keyed salt and an activation; two digests; a salt, a
+# length and a text; or a key and a commitment.
+_ACTIVATION_LEAF, _TREE_NODE, _COMMITMENT, _INPUT_LEAF = range(4)
+_TAGS: Final = (
+    encode_tag("activation"),
+    encode_tag("node"),
+    encode_tag("text") + HASH_SIZE_BYTES.to_bytes(4),
+    encode_tag("input"),
+)
 
 # FIPS 180-4, sections 4.2.2 and 5.3.3.
 _BLOCK_SIZE_BYTES: Final = 64
@@ -44,36 +55,23 @@ _PRIMES: Final = [n for n in range(2, 312) if all(n % divisor for divisor in ran
 _INITIAL_STATE: Final = [int(math.sqrt(prime) % 1 * 2**32) for prime in _PRIMES[:8]]
 _ROUND_CONSTANTS: Final = [int(math.cbrt(prime) % 1 * 2**32) for prime in _PRIMES]
 
-# Holds one block per lane, or one vector per word of the state.
-_allocate_matrix: Final = define_stack_allocator(types.uint8, LANE_COUNT * _BLOCK_SIZE_BYTES)
+# A message is a tag, a header and a body. Blocks inside the body are read in place. The *edge* of a
+# lane is a copy of its other blocks: at most two with the header, and two with the padding.
+_EDGE_SIZE_BYTES: Final = 4 * _BLOCK_SIZE_BYTES
+_allocate_edges: Final = define_stack_allocator(types.uint8, LANE_COUNT * _EDGE_SIZE_BYTES)
+_allocate_lanes: Final = define_stack_allocator(types.int32, LANE_COUNT)
 
 
 def _transpose_words(builder: ir.IRBuilder, rows: list[ir.Value]) -> list[ir.Value]:
     """Transpose a square matrix, and convert its words from or to big-endian order."""
-    half = LANE_COUNT // 2
-    masks = [
-        VECTOR([start + index // 2 + index % 2 * LANE_COUNT for index in range(LANE_COUNT)])
-        for start in (0, half)
-    ]
-    for _ in range(half.bit_length()):
-        rows = [
-            builder.shuffle_vector(rows[index], rows[index + half], mask)
-            for index in range(half)
-            for mask in masks
-        ]
-    return [VectorBuilder(builder).call_intrinsic("llvm.bswap.v16i32", VECTOR, row) for row in rows]
-
-
-@define_intrinsic
-def _reset_state(builder: ir.IRBuilder, state: ir.Value) -> None:
     vectors = VectorBuilder(builder)
-    for index, word in enumerate(_INITIAL_STATE):
-        vectors.store_value(VECTOR(word), vectors.offset_pointer(state, index))
+    return [vectors.call_generic("bswap", row) for row in vectors.transpose_lanes(rows)]
 
 
-@define_intrinsic
-def _compress_blocks(builder: ir.IRBuilder, state: ir.Value, blocks: ir.Value) -> None:
-    """FIPS 180-4, section 6.2.2, whose names the variables keep."""
+def _compress_blocks(
+    builder: ir.IRBuilder, state: list[ir.Value], rows: list[ir.Value]
+) -> list[ir.Value]:
+    """FIPS 180-4, section 6.2.2, whose names the variables keep. `rows` has a block per lane."""
     vectors = VectorBuilder(builder)
 
     def add_terms(*terms: ir.Value) -> ir.Value:
@@ -88,16 +86,12 @@ def _compress_blocks(builder: ir.IRBuilder, state: ir.Value, blocks: ir.Value) -
 
     table = ir.ArrayType(INT32, len(_ROUND_CONSTANTS))(_ROUND_CONSTANTS)
     constants = cgutils.global_constant(builder.module, "round_constants", table)
-    initial = [vectors.load_vector(state, index) for index in range(len(_INITIAL_STATE))]
-    rows = [vectors.load_vector(blocks, lane) for lane in range(LANE_COUNT)]
-    variables = list(map(vectors.allocate_variable, initial + _transpose_words(builder, rows)))
+    variables = list(map(vectors.allocate_variable, state + _transpose_words(builder, rows)))
     with vectors.emit_loop(len(_ROUND_CONSTANTS) // 16) as quarter:
         a, b, c, d, e, f, g, h, *w = map(builder.load, variables)
         for index in range(16):
             t = builder.add(builder.mul(quarter, quarter.type(16)), quarter.type(index))
-            scalar = builder.load(builder.gep(constants, [INT32(0), t]))
-            k = builder.insert_element(VECTOR(0), scalar, INT32(0))
-            k = builder.shuffle_vector(k, k, VECTOR(0))
+            k = vectors.broadcast_value(builder.load(builder.gep(constants, [INT32(0), t])))
             choice = builder.xor(g, builder.and_(e, builder.xor(f, g)))
             majority = builder.or_(builder.and_(a, b), builder.and_(c, builder.or_(a, b)))
             t1 = add_terms(h, k, w[0], choice, mix_bits(e, (6, 11, 25)))
@@ -107,113 +101,161 @@ def _compress_blocks(builder: ir.IRBuilder, state: ir.Value, blocks: ir.Value) -
             w = [*w[1:], word]
         for value, variable in zip((a, b, c, d, e, f, g, h, *w), variables, strict=True):
             builder.store(value, variable)
-    for index, value in enumerate(initial):
-        total = builder.add(value, builder.load(variables[index]))
-        vectors.store_value(total, vectors.offset_pointer(state, index))
+    return list(map(builder.add, state, map(builder.load, variables)))
 
 
 @define_intrinsic
-def _store_digests(
-    builder: ir.IRBuilder, state: ir.Value, digests: ir.Value, first_index: ir.Value
-) -> None:
-    vectors, word_count = VectorBuilder(builder), len(_INITIAL_STATE)
-    words = [vectors.load_vector(state, index) for index in range(word_count)]
-    start = vectors.offset_pointer(digests, first_index, HASH_SIZE_BYTES)
-    mask = ir.VectorType(INT32, word_count)(list(range(word_count)))
-    for lane, row in enumerate(_transpose_words(builder, words + words)):
-        digest = builder.shuffle_vector(row, row, mask)
-        vectors.store_value(digest, vectors.offset_pointer(start, lane, HASH_SIZE_BYTES))
-
-
-@define_intrinsic
-def _copy_field(
+def _hash_lanes(
     builder: ir.IRBuilder,
-    blocks: ir.Value,
-    position: ir.Value,
-    size: ir.Value,
-    values: ir.Value,
-    stride: ir.Value,
+    edges: ir.Value,
+    bodies: ir.Value,
+    header_block_count: ir.Value,
+    inner_offsets: ir.Value,
+    inner_counts: ir.Value,
+    block_counts: ir.Value,
+    digests: ir.Value,
     first_index: ir.Value,
-    lane_count: ir.Value,
 ) -> None:
-    """Copy what lies inside the block of a field that starts at `position` relative to it."""
-    vectors, integer = VectorBuilder(builder), position.type
-    start = vectors.call_intrinsic("llvm.smax.i64", integer, position, integer(0))
-    end = vectors.call_intrinsic(
-        "llvm.smin.i64", integer, builder.add(position, size), integer(_BLOCK_SIZE_BYTES)
-    )
-    length = builder.sub(end, start)
+    """Write 16 digests. After its header, a lane has `inner_counts` blocks in `bodies`."""
+    vectors = VectorBuilder(builder)
+    variables = [vectors.allocate_variable(VECTOR(word)) for word in _INITIAL_STATE]
+    counts = vectors.load_vector(block_counts, 0)
+    max_count = builder.zext(vectors.call_generic("vector.reduce.umax", counts), INT64)
 
-    def emit_copies(length: ir.Value) -> None:
-        with vectors.emit_loop(lane_count) as lane:
-            value = builder.gep(values, [builder.mul(builder.add(first_index, lane), stride)])
-            source = builder.gep(value, [builder.sub(start, position)])
-            target = builder.gep(vectors.offset_pointer(blocks, lane), [start])
-            cgutils.raw_memcpy(builder, target, source, length, 1)
+    def load_block(lane: int, index: ir.Value) -> ir.Value:
+        offset, count = (
+            builder.zext(vectors.load_value(vectors.offset_pointer(table, lane, 4), INT32), INT64)
+            for table in (inner_offsets, inner_counts)
+        )
+        inner_index = builder.sub(index, header_block_count)
+        inner = vectors.offset_pointer(builder.gep(bodies, [offset]), inner_index)
+        is_header = builder.icmp_unsigned("<", index, header_block_count)
+        # A lane that has finished repeats a block of its edge.
+        edge_index = builder.and_(
+            builder.select(is_header, index, builder.sub(index, count)), INT64(3)
+        )
+        edge = vectors.offset_pointer(
+            vectors.offset_pointer(edges, lane, _EDGE_SIZE_BYTES), edge_index
+        )
+        is_inner = builder.icmp_unsigned("<", inner_index, count)
+        return vectors.load_vector(builder.select(is_inner, inner, edge), 0)
 
-    is_whole = builder.icmp_signed("==", length, integer(_BLOCK_SIZE_BYTES))
-    with builder.if_else(is_whole) as (whole_block, partial_block):
-        with whole_block:
-            emit_copies(integer(_BLOCK_SIZE_BYTES))
-        with partial_block, builder.if_then(builder.icmp_signed(">", length, integer(0))):
-            emit_copies(length)
+    with vectors.emit_loop(max_count) as index:
+        state = list(map(builder.load, variables))
+        rows = [load_block(lane, index) for lane in range(LANE_COUNT)]
+        indices = vectors.broadcast_value(builder.trunc(index, INT32))
+        is_active = builder.icmp_unsigned("<", indices, counts)
+        words = _compress_blocks(builder, state, rows)
+        for word, old_word, variable in zip(words, state, variables, strict=True):
+            builder.store(builder.select(is_active, word, old_word), variable)
+    start = vectors.offset_pointer(digests, first_index, HASH_SIZE_BYTES)
+    for lane, row in enumerate(_transpose_words(builder, 2 * list(map(builder.load, variables)))):
+        vectors.store_vector(vectors.shuffle_lanes(row, row, range(len(variables))), start, lane)
 
 
-def _hash_tree(
-    leaf_tag: bytes, node_tag: bytes, keyed_salts: bytes, activations: bytes, digests: bytearray
+@define_intrinsic
+def _copy_bytes(
+    builder: ir.IRBuilder,
+    target: ir.Value,
+    target_offset: ir.Value,
+    source: ir.Value,
+    source_offset: ir.Value,
+    size: ir.Value,
 ) -> None:
-    """Leave the root at the start of `digests`, in which each level overwrites the one below."""
-    state, blocks = _allocate_matrix(), _allocate_matrix()
-    # A message is a tag, 64 bytes that are a keyed salt or two digests, and a leaf's activation.
-    pair_size = _KEYED_SALT_SIZE_BYTES
-    count = len(keyed_salts) // pair_size
-    is_leaf, tag, activation_size = True, leaf_tag, len(activations) // count
+    pointers = builder.gep(target, [target_offset]), builder.gep(source, [source_offset])
+    cgutils.raw_memcpy(builder, *pointers, size, 1)
+
+
+@define_intrinsic
+def _store_length(
+    builder: ir.IRBuilder, target: ir.Value, offset: ir.Value, length: ir.Value
+) -> None:
+    """Write 4 big-endian bytes."""
+    word = builder.bswap(builder.trunc(length, INT32))
+    VectorBuilder(builder).store_value(word, builder.gep(target, [offset]))
+
+
+def _hash_messages(
+    kind: int,
+    tag: bytes,
+    node_tag: bytes,
+    keyed_salts: bytes,
+    bodies: bytes,
+    offsets: Sequence[int],
+    digests: bytearray,
+) -> None:
+    """Write each commitment to `digests`, or leave the root of the leaves at its start.
+
+    The text of commitment `i` starts at `offsets[i]`. The bodies of leaves have one size.
+    """
+    edges, inner_offsets = _allocate_edges(), _allocate_lanes()
+    inner_counts, block_counts = _allocate_lanes(), _allocate_lanes()
+    count = len(keyed_salts) // _KEYED_SALT_SIZE_BYTES
+    body_size = len(bodies) // count
     while True:
-        size = len(tag) + pair_size + activation_size
-        padded_size = ((size + _LENGTH_SIZE_BYTES) // _BLOCK_SIZE_BYTES + 1) * _BLOCK_SIZE_BYTES
-        for first in range(0, count, LANE_COUNT):
-            lanes = min(LANE_COUNT, count - first)
-            _reset_state(state)
-            for offset in range(0, padded_size, _BLOCK_SIZE_BYTES):
-                if offset + _BLOCK_SIZE_BYTES > size:
-                    for index in range(LANE_COUNT * _BLOCK_SIZE_BYTES):
-                        blocks[index] = 0
-                    for start in range(0, lanes * _BLOCK_SIZE_BYTES, _BLOCK_SIZE_BYTES):
-                        if offset <= size:
-                            blocks[start + size - offset] = 0x80
-                        if offset + _BLOCK_SIZE_BYTES == padded_size:
-                            for index in range(_LENGTH_SIZE_BYTES):
-                                last = start + _BLOCK_SIZE_BYTES - 1
-                                blocks[last - index] = 8 * size >> 8 * index
-                position = len(tag) - offset
-                _copy_field(blocks, -offset, len(tag), tag, 0, first, lanes)
-                if is_leaf:
-                    _copy_field(blocks, position, pair_size, keyed_salts, pair_size, first, lanes)
-                    position, stride = position + pair_size, activation_size
-                    _copy_field(blocks, position, stride, activations, stride, first, lanes)
+        has_pair = kind == _ACTIVATION_LEAF or kind == _TREE_NODE
+        field_size = _KEYED_SALT_SIZE_BYTES if has_pair else HASH_SIZE_BYTES
+        header_size = len(tag) + field_size + 4 * (kind == _COMMITMENT)
+        header_block_count = -(-header_size // _BLOCK_SIZE_BYTES)
+        for first_index in range(0, count, LANE_COUNT):
+            for index in range(LANE_COUNT * _EDGE_SIZE_BYTES):
+                edges[index] = 0
+            for lane in range(LANE_COUNT):
+                index, edge = min(first_index + lane, count - 1), lane * _EDGE_SIZE_BYTES
+                start, field = index * body_size, index * _KEYED_SALT_SIZE_BYTES
+                if kind == _COMMITMENT:
+                    start, body_size = offsets[index], offsets[index + 1] - offsets[index]
+                    field += HASH_SIZE_BYTES
+                    _store_length(edges, edge + header_size - 4, body_size)
+                _copy_bytes(edges, edge, tag, 0, len(tag))
+                if kind == _TREE_NODE:
+                    _copy_bytes(edges, edge + len(tag), digests, field, _KEYED_SALT_SIZE_BYTES)
                 else:
-                    _copy_field(blocks, position, pair_size, digests, pair_size, first, lanes)
-                _compress_blocks(state, blocks)
-            _store_digests(state, digests, first)
-        if count == 1:
+                    _copy_bytes(edges, edge + len(tag), keyed_salts, field, field_size)
+                head_size = min(-header_size % _BLOCK_SIZE_BYTES, body_size)
+                inner_count, tail_size = divmod(body_size - head_size, _BLOCK_SIZE_BYTES)
+                _copy_bytes(edges, edge + header_size, bodies, start, head_size)
+                size = header_size + head_size
+                _copy_bytes(edges, edge + size, bodies, start + body_size - tail_size, tail_size)
+                size += tail_size
+                edges[edge + size] = 0x80
+                edge_count = (size + _LENGTH_SIZE_BYTES) // _BLOCK_SIZE_BYTES + 1
+                end = edge + edge_count * _BLOCK_SIZE_BYTES
+                _store_length(edges, end - 4, 8 * (header_size + body_size))
+                inner_offsets[lane], inner_counts[lane] = start + head_size, inner_count
+                block_counts[lane] = edge_count + inner_count
+            _hash_lanes(
+                edges,
+                bodies,
+                header_block_count,
+                inner_offsets,
+                inner_counts,
+                block_counts,
+                digests,
+                first_index,
+            )
+        if count == 1 or kind == _COMMITMENT:
             return
+        # Each level overwrites the one below.
         for index in range(HASH_SIZE_BYTES):
             digests[count * HASH_SIZE_BYTES + index] = 0
-        is_leaf, tag, activation_size, count = False, node_tag, 0, (count + 1) // 2
+        kind, tag, body_size, count = _TREE_NODE, node_tag, 0, (count + 1) // 2
 
 
 def _run_kernel(
-    kernel: Callable[..., None],
-    leaf_tag: bytes,
-    keyed_salts: Sequence[bytes],
-    activations: Sequence[bytes],
-) -> bytes:
-    salts, leaf_count = b"".join(keyed_salts), len(activations)
-    if len(salts) != leaf_count * _KEYED_SALT_SIZE_BYTES:
-        raise ValueError(f"keyed_salts holds {len(salts)} bytes for {leaf_count=}")
-    digests = bytearray((leaf_count + LANE_COUNT) * HASH_SIZE_BYTES)
-    kernel(leaf_tag, _NODE_TAG, salts, join_items(activations), digests)
-    return bytes(digests[:HASH_SIZE_BYTES])
+    kernel: Callable[..., None], kind: int, keyed_salts: bytes, bodies: Sequence[bytes]
+) -> bytearray:
+    count, data = len(bodies), join_items(bodies)
+    if len(keyed_salts) != count * _KEYED_SALT_SIZE_BYTES or len(data) > _MAX_DATA_SIZE_BYTES:
+        raise ValueError(
+            f"{len(keyed_salts)} bytes of keyed_salts and {len(data)} of values do not fit "
+            f"leaf_count={count}"
+        )
+    offsets = list_offsets(bodies) if kind == _COMMITMENT else _NO_OFFSETS
+    digests = bytearray((count + LANE_COUNT) * HASH_SIZE_BYTES)
+    kernel(kind, _TAGS[kind], _TAGS[_TREE_NODE], keyed_salts, data, offsets, digests)
+    del digests[(count if kind == _COMMITMENT else 1) * HASH_SIZE_BYTES :]
+    return digests
 
 
 @cache
@@ -221,31 +263,39 @@ def compile_hash_kernel() -> Callable[..., None] | None:
     """Return None if hashlib is faster on this CPU, or if the kernel fails its self-test."""
     if "avx2" not in detect_target_features():
         return None
-    kernel = compile_kernel(_hash_tree, *[INPUT_BUFFER] * 4, OUTPUT_BUFFER)
+    kernel = compile_kernel(
+        _hash_messages, types.int64, *[INPUT_BUFFER] * 4, OFFSET_BUFFER, OUTPUT_BUFFER
+    )
     activations = [shake_128(bytes([index])).digest(200) for index in range(LANE_COUNT + 3)]
     keyed_salts = [activation[:_KEYED_SALT_SIZE_BYTES] for activation in activations]
     expected = build_activation_tree(keyed_salts=keyed_salts, activations=activations).root
-    return kernel if _run_kernel(kernel, _LEAF_TAG, keyed_salts, activations) == expected else None
+    root = _run_kernel(kernel, _ACTIVATION_LEAF, b"".join(keyed_salts), activations)
+    return kernel if root == expected else None
 
 
 def compute_activation_root(keyed_salts: Sequence[bytes], activations: Sequence[bytes]) -> bytes:
     if (
-        len(activations) >= _MIN_LEAF_COUNT
+        len(keyed_salts) >= _MIN_LEAF_COUNT
         and find_item_size(activations) is not None
         and (kernel := compile_hash_kernel())
     ):
-        return _run_kernel(kernel, _LEAF_TAG, keyed_salts, activations)
+        return bytes(_run_kernel(kernel, _ACTIVATION_LEAF, b"".join(keyed_salts), activations))
     return build_activation_tree(keyed_salts=keyed_salts, activations=activations).root
 
 
 def compute_input_root(keyed_salts: Sequence[bytes], texts: Sequence[bytes]) -> bytes:
+    if (
+        len(texts) >= _MIN_LEAF_COUNT
+        # A lane waits for the longest text of its group.
+        and max(map(len, texts)) * _MIN_LEAF_COUNT <= sum(map(len, texts))
+        and (kernel := compile_hash_kernel())
+    ):
+        salts = b"".join(keyed_salts)
+        digests = PackedBytes(_run_kernel(kernel, _COMMITMENT, salts, texts), HASH_SIZE_BYTES)
+        return bytes(_run_kernel(kernel, _INPUT_LEAF, salts, digests))
     keys = [keyed_salt[:HASH_SIZE_BYTES] for keyed_salt in keyed_salts]
     commitments = [
         compute_input_commitment(salt=keyed_salt[HASH_SIZE_BYTES:], text=text)
         for keyed_salt, text in zip(keyed_salts, texts, strict=True)
     ]
-    if len(texts) >= _MIN_LEAF_COUNT and (kernel := compile_hash_kernel()):
-        # An input's leaf has the layout of an empty activation's.
-        pairs = list(map(bytes.__add__, keys, commitments))
-        return _run_kernel(kernel, INPUT_TAG, pairs, [b""] * len(texts))
     return build_input_tree(request_keys=keys, input_commitments=commitments).root

@@ -1,7 +1,9 @@
 """A batch's activations in one buffer, which kernels read without a copy or an object for each."""
 
 import struct
+from array import array
 from collections.abc import Iterator, Sequence
+from itertools import accumulate
 from typing import overload
 
 
@@ -42,6 +44,11 @@ class PackedBytes(Sequence[bytes]):
 
 def join_items(items: Sequence[bytes]) -> bytes | bytearray:
     return items.buffer if type(items) is PackedBytes else b"".join(items)
+
+
+def list_offsets(items: Sequence[bytes]) -> Sequence[int]:
+    """Return a buffer of int64: the start of each item in `join_items(items)`, and its size."""
+    return array("q", list(accumulate(map(len, items), initial=0)))
 
 
 def find_item_size(items: Sequence[bytes]) -> int | None:

@@ -13,7 +13,7 @@ TENANT_TAG_SIZE_BYTES: Final = 8
 # Leaves are hashed about 500 times per request. All their fields but the last have a fixed
 # size, so they omit length prefixes.
 _TEXT_TAG: Final = encode_tag("text")
-INPUT_TAG: Final = encode_tag("input")
+_INPUT_TAG: Final = encode_tag("input")
 _ACTIVATION_TAG: Final = encode_tag("activation")
 _CERTIFIED_TAG: Final = encode_tag("certified")
 _REFUSED_TAG: Final = encode_tag("refused")
@@ -35,7 +35,7 @@ def build_input_tree(
     """Return the tree of root 0. The root of a single request is its leaf."""
     return MerkleTree(
         [
-            sha256(INPUT_TAG + request_key + input_commitment).digest()
+            sha256(_INPUT_TAG + request_key + input_commitment).digest()
             for request_key, input_commitment in zip(request_keys, input_commitments, strict=True)
         ]
     )

@@ -15,6 +15,7 @@ from numba.extending import intrinsic
 from venire.model.kernels.vectors import INT8, INT64, VECTOR_SIZE_BYTES, VectorBuilder
 
 INPUT_BUFFER: Final = types.MemoryView(types.uint8, 1, "C", readonly=True)
+OFFSET_BUFFER: Final = types.MemoryView(types.int64, 1, "C", readonly=True)
 OUTPUT_BUFFER: Final = types.ByteArray(types.uint8, 1, "C")
 
 

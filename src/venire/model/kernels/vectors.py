@@ -138,6 +138,18 @@ class VectorBuilder:
         mask = list(indices)
         return self.builder.shuffle_vector(first, second, ir.VectorType(INT32, len(mask))(mask))
 
+    def transpose_lanes(self, rows: Sequence[ir.Value]) -> Sequence[ir.Value]:
+        """Transpose a matrix of 16 vectors of 16 lanes."""
+        half = LANE_COUNT // 2
+        lanes = [index // 2 + index % 2 * LANE_COUNT for index in range(2 * LANE_COUNT)]
+        for _ in range(half.bit_length()):
+            rows = [
+                self.shuffle_lanes(rows[index], rows[index + half], part)
+                for index in range(half)
+                for part in (lanes[:LANE_COUNT], lanes[LANE_COUNT:])
+            ]
+        return rows
+
     def cast_lanes(self, vector: ir.Value, lane_type: ir.Type) -> ir.Value:
         """Reinterpret the bits of `vector` as lanes of `lane_type`."""
         lane_count = vector.type.count * vector.type.element.width // lane_type.width
