@@ -13,12 +13,13 @@ from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
 from tests.support.fakes import use_fake_curve
 from tests.support.histories import generate_log
 from tests.transport.test_compression import TASK
+from venire.node.decompression import decompress_inputs
 from venire.protocol.messages import Claim, Task
 from venire.protocol.strict_json import decode_strict_json
 from venire.replica.messages import Transfer
 from venire.replica.transfer import build_transfer, verify_first_rounds, verify_later_rounds
 from venire.transport.authority import create_authority, issue_crl
-from venire.transport.compression import decode_claim_outputs, decode_task, decompress_inputs
+from venire.transport.compression import decode_claim_outputs, decode_task
 from venire.transport.messaging import PeerError
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import TlsError

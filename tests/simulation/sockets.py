@@ -9,8 +9,9 @@ from types import SimpleNamespace
 import msgspec
 
 from tests.simulation.loop import CURRENT_PROCESS, SimulatedLoop
+from venire.node.decompression import decompress_inputs
 from venire.protocol.messages import Task
-from venire.transport.compression import compress_inputs, decompress_inputs
+from venire.transport.compression import compress_inputs
 from venire.transport.dialing import parse_address
 from venire.transport.messaging import encode_message
 from venire.transport.tls import format_identity

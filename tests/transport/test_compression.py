@@ -1,15 +1,18 @@
+from random import Random
+
 import msgspec
 import pytest
 import zstandard
 from msgspec.structs import replace
 
+from venire.node.decompression import decode_rice, decompress_inputs
 from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, Task
 from venire.transport.compression import (
     compress_claim,
     compress_inputs,
     decode_claim_outputs,
     decode_task,
-    decompress_inputs,
+    encode_rice,
 )
 from venire.transport.messaging import PeerError
 
@@ -33,6 +36,44 @@ def test_inputs_survive_compression(inputs):
     task = compress_inputs(replace(TASK, inputs=inputs))
     assert len(msgspec.msgpack.encode(task)) < len(TASK.inputs[0])
     assert tuple(decompress_inputs(task)) == inputs
+
+
+def generate_values(random, count, deviation):
+    return bytes(round(random.gauss(0, deviation)) % 256 for _ in range(count))
+
+
+def test_rice_code_has_the_documented_format():
+    # The folded values are 0x00, 0x01, 0x28 and 0x1F, with the unary codes 1, 1, 001 and 01.
+    values, code = bytes([0, 255, 20, 240]), bytes([0x80, 0xF1, 0b1010011])
+    assert (encode_rice(values), decode_rice(code, 4)) == (code, values)
+
+
+@pytest.mark.parametrize(("deviation", "is_rice_coded"), [(2, False), (11, True), (40, False)])
+def test_activations_are_rice_coded_if_that_is_small(deviation, is_rice_coded):
+    random = Random(0)
+    inputs = [generate_values(random, 1536, deviation) for _ in range(3)]
+    inputs[1] = bytes(range(256)) * is_rice_coded + inputs[1][256 * is_rice_coded :]
+    task = compress_inputs(replace(TASK, input_segment_index=1, inputs=tuple(inputs)))
+    assert task.is_rice_coded == is_rice_coded
+    assert len(task.compressed_inputs) <= 1.1 * len(zstandard.compress(b"".join(inputs), 1))
+    assert list(decompress_inputs(task)) == inputs
+
+
+def test_rice_code_with_another_number_of_values_is_rejected():
+    random = Random(0)
+    for size_bytes in range(200, 260, 2):
+        code = encode_rice(values := generate_values(random, size_bytes, 11))
+        assert decode_rice(code, size_bytes) == values
+        for data, count in (
+            (code[:-1], size_bytes),
+            (code + b"\x01", size_bytes),
+            (code + b"\xff" * 10_000, size_bytes),
+            (code[: size_bytes // 2 - 1], size_bytes),
+            (code + b"\x01", size_bytes + 1),
+            (code, 2**40),
+        ):
+            with pytest.raises(PeerError, match="not the Rice code"):
+                decode_rice(data, count)
 
 
 def test_message_that_fits_one_packet_is_not_compressed():

@@ -22,6 +22,7 @@ from venire.model.weights import (
     read_outline,
 )
 from venire.node.calibration import measure_speed
+from venire.node.decompression import compile_rice_kernel
 from venire.node.hashing import compile_hash_kernel
 
 logger = logging.getLogger(__name__)
@@ -40,6 +41,7 @@ def _create_engine(model: Model, directory: Path | None = None) -> Engine:
     engine = Engine(model, cache=_SEGMENT_CACHE, temporary_directory=directory)
     check_known_answers(engine)
     compile_hash_kernel()
+    compile_rice_kernel()
     for variant in engine.list_variants():
         measure_speed(variant)
     _SEGMENT_CACHE.release_segments()

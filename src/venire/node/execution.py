@@ -5,13 +5,13 @@ from typing import NamedTuple
 
 from venire.errors import VenireError
 from venire.model.interface import BaseEngine
+from venire.node.decompression import decompress_inputs
 from venire.node.hashing import compute_activation_root, compute_input_root
 from venire.protocol import bls
 from venire.protocol.evidence import Execution
 from venire.protocol.limits import MAX_INPUT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Task, Vote
 from venire.protocol.packing import concatenate_batches, find_item_size, join_items
-from venire.transport.compression import decompress_inputs
 
 
 class InvalidTaskError(VenireError):

@@ -193,7 +193,7 @@ def _hash_messages(
     count = len(keyed_salts) // _KEYED_SALT_SIZE_BYTES
     body_size = len(bodies) // count
     while True:
-        has_pair = kind == _ACTIVATION_LEAF or kind == _TREE_NODE
+        has_pair = kind in (_ACTIVATION_LEAF, _TREE_NODE)
         field_size = _KEYED_SALT_SIZE_BYTES if has_pair else HASH_SIZE_BYTES
         header_size = len(tag) + field_size + 4 * (kind == _COMMITMENT)
         header_block_count = -(-header_size // _BLOCK_SIZE_BYTES)

@@ -236,6 +236,7 @@ class Task(Message, frozen=True, kw_only=True):
     compressed_inputs: bytes = b""
     # Per request, the estimated cost of one segment. If it is empty, the inputs' sizes give that.
     segment_macs: Annotated[tuple[Uint, ...], Meta(max_length=MAX_BATCH_SIZE)] = ()
+    is_rice_coded: bool = False  # Whether `compressed_inputs` is a Rice code instead.
 
     def list_input_sizes(self) -> tuple[int, ...]:
         return self.input_sizes or tuple(map(len, self.inputs))

@@ -1,4 +1,4 @@
-"""Compresses tasks and claims by about 27%: journal/gateway-egress.md."""
+"""Compresses tasks and claims by about 29%: journal/gateway-egress.md and journal/node-cost.md."""
 
 import threading
 from collections.abc import Sequence
@@ -6,17 +6,24 @@ from itertools import accumulate, pairwise
 from typing import Final
 
 import msgspec
+import numpy as np
 import zstandard
 from msgspec.structs import replace
 
-from venire.protocol.messages import MAX_TASK_DATA_SIZE_BYTES, MAX_TASK_SIZE_BYTES, Claim, Task
-from venire.protocol.packing import PackedBytes
+from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, Task
+from venire.protocol.packing import find_item_size
 from venire.transport.messaging import PeerError
 
 # Activations have no repetitions, so higher levels gain nothing.
 _LEVEL: Final = 1
 # Less fits one packet anyway.
 _MIN_SIZE_BYTES: Final = 1024
+# The mean length of the unary codes for a standard deviation of about 7 and 18. In that range, the
+# Rice code of normally distributed values is within 8% of their entropy.
+_MIN_UNARY_BITS: Final = 1.28
+_MAX_UNARY_BITS: Final = 2.35
+# The encoder needs 12 times as much memory.
+_MAX_RICE_SIZE_BYTES: Final = 2 * 1024 * 1024
 _DECODER: Final = msgspec.msgpack.Decoder(Task)
 
 
@@ -35,28 +42,42 @@ def compress_inputs(task: Task) -> Task:
     """Return `task` as it is sent."""
     if len(data := b"".join(task.inputs)) < _MIN_SIZE_BYTES:
         return task
-    data = _CONTEXTS.compressor.compress(data)
-    return replace(task, inputs=(), input_sizes=task.list_input_sizes(), compressed_inputs=data)
+    is_uniform = task.input_segment_index > 0 and find_item_size(task.inputs) is not None
+    code = encode_rice(data) if is_uniform else None
+    return replace(
+        task,
+        inputs=(),
+        input_sizes=task.list_input_sizes(),
+        compressed_inputs=code or _CONTEXTS.compressor.compress(data),
+        is_rice_coded=code is not None,
+    )
 
 
-def decompress_inputs(task: Task) -> Sequence[bytes]:
-    if not (sizes := task.input_sizes):
-        return task.inputs
-    try:
-        data = _decompress_frame(task.compressed_inputs, MAX_TASK_DATA_SIZE_BYTES)
-    except zstandard.ZstdError as error:
-        raise PeerError(f"malformed compressed_inputs: {error}") from error
-    if len(data) != sum(sizes):
-        raise PeerError(f"compressed_inputs hold {len(data)} bytes, expected {sum(sizes)}")
-    if data and sizes.count(sizes[0]) == len(sizes):
-        return PackedBytes(data, sizes[0])
-    return _split_data(data, sizes)
+def encode_rice(data: bytes) -> bytes | None:
+    """Return the Rice code of int8 values, or None if Zstandard is likely to be smaller.
+
+    A node decodes it in a quarter of the time. See docs/protocol.md for the format.
+    """
+    size_bytes = len(data)
+    if size_bytes % 2 or size_bytes > _MAX_RICE_SIZE_BYTES:
+        return None
+    values = np.frombuffer(data, np.int8)
+    folded = (values + values ^ values >> 7).view(np.uint8)
+    bit_counts = ((folded >> 4) + 1).astype(np.intp)
+    bit_counts[0] -= 1
+    end_indices = bit_counts.cumsum(out=bit_counts)
+    if not _MIN_UNARY_BITS <= end_indices[-1] / size_bytes <= _MAX_UNARY_BITS:
+        return None
+    bits = np.zeros(end_indices[-1] + 1, np.uint8)
+    bits[end_indices] = 1
+    remainders = folded[: size_bytes // 2] & 15 | folded[size_bytes // 2 :] * 16
+    return b"".join((remainders.data, np.packbits(bits, bitorder="little").data))
 
 
 def decode_task(data: bytes, *, is_compressed: bool) -> Task:
     try:
         return _DECODER.decode(
-            _decompress_frame(data, MAX_TASK_SIZE_BYTES) if is_compressed else data
+            decompress_frame(data, MAX_TASK_SIZE_BYTES) if is_compressed else data
         )
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise PeerError(f"malformed task: {error}") from error
@@ -79,20 +100,20 @@ def decode_claim_outputs(
     data = claim.outputs
     if claim.is_compressed:
         try:
-            data = _decompress_frame(data, max_size_bytes)
+            data = decompress_frame(data, max_size_bytes)
         except zstandard.ZstdError:
             return None
     sizes = claim.output_sizes or (len(data) // request_count,) * request_count
     if len(sizes) != request_count or not 0 < sum(sizes) == len(data) <= max_size_bytes:
         return None
-    return _split_data(data, sizes)
+    return split_data(data, sizes)
 
 
-def _split_data(data: bytes, sizes: Sequence[int]) -> tuple[bytes, ...]:
+def split_data(data: bytes, sizes: Sequence[int]) -> tuple[bytes, ...]:
     return tuple([data[start:end] for start, end in pairwise(accumulate(sizes, initial=0))])
 
 
-def _decompress_frame(data: bytes, max_size_bytes: int) -> bytes:
+def decompress_frame(data: bytes, max_size_bytes: int) -> bytes:
     # `decompress` allocates the declared size, whatever its `max_output_size`.
     size_bytes = zstandard.get_frame_parameters(data).content_size
     if size_bytes > max_size_bytes:

@@ -201,6 +201,7 @@ class TaskSender:
             inputs=sent.inputs,
             input_sizes=sent.input_sizes,
             compressed_inputs=sent.compressed_inputs,
+            is_rice_coded=sent.is_rice_coded,
         )
 
     def _send_fallback(self, fallback: _Fallback, link: Link) -> None:
