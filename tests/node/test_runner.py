@@ -38,11 +38,13 @@ class Harness:
     gateway_name = "gateway-0"
     meter = SimpleNamespace(charge_cpu_time=lambda cpu_time_s: None)
 
-    def __init__(self, engine, machine=None):
+    def __init__(self, engine, machine=None, *, macs_per_ms=500_000, is_threaded=False):
         self.machine, self.events = machine or Machine(), asyncio.Queue()
         self._model_id = engine.model.model_id
         self.runner = TaskRunner(self, {self._model_id: engine})
-        self.runner.backlog.add_model(self._model_id, engine.model.manifest, 500_000)
+        self.runner.backlog.add_model(
+            self._model_id, engine.model.manifest, macs_per_ms, is_threaded=is_threaded
+        )
 
     def compute_remaining_ms(self, task):
         return task.ttl_ms
@@ -82,6 +84,36 @@ async def test_node_acknowledges_and_cancels_while_it_computes():
     while (event := await harness.events.get()) == (2, Acknowledgement):
         pass
     assert (event[0], engine.execution_count) == (2, 1 + len(TEXTS))
+
+
+@pytest.mark.parametrize("macs_per_ms", [500_000, 1_500_000, 10**9])
+async def test_steps_across_segments_give_the_result_of_one_run(macs_per_ms):
+    harness = Harness(engine := MappedEngine(), macs_per_ms=macs_per_ms, is_threaded=True)
+    engine.release_event.set()
+    task = harness.submit_task(1, segment_index=2, segment_count=4)
+    _, result = await harness.events.get()
+    assert result[:2] == run_task(FakeEngine(), task)[:2]
+
+
+async def test_cancellation_ends_a_step_after_its_present_segment():
+    harness = Harness(engine := MappedEngine(), macs_per_ms=10**9, is_threaded=True)
+    harness.submit_task(1, segment_count=6)
+    await asyncio.to_thread(engine.start_event.wait, 30)
+    assert not harness.runner.backlog.has_jobs()
+    harness.runner.backlog.cancel_task(harness, 1)
+    harness.submit_task(2)
+    engine.release_event.set()
+    task_id, _ = await harness.events.get()
+    assert (task_id, engine.execution_count) == (2, 2 * len(TEXTS))
+
+
+async def test_node_postpones_a_task_that_arrives_while_a_step_waits_for_the_disk():
+    harness = Harness(engine := MappedEngine())
+    harness.submit_task(1)
+    await asyncio.to_thread(engine.start_event.wait, 30)
+    harness.submit_task(2, deadline_ms=60_000)
+    assert [await harness.events.get() for _ in range(2)] == [(2, Acknowledgement)] * 2
+    engine.release_event.set()
 
 
 async def test_node_postpones_a_task_whose_step_waits_for_the_disk():

@@ -21,6 +21,9 @@ from venire.protocol.task_cost import TASK_OVERHEAD_MS, list_cumulative_macs
 
 # A step on the event loop delays acknowledgements by this much. It has at least one execution.
 STEP_MS: Final = 5.0
+# A step on a thread delays only the tasks that overtake it, and each costs about 0.7 ms with cold
+# CPU caches. It may cover several segments: journal/encoder-steps.md.
+THREAD_STEP_MS: Final = 25.0
 # Per gateway. They bound the memory of queued inputs, and a further task is declined.
 MAX_JOB_COUNT: Final = 256
 MAX_QUEUED_SIZE_BYTES: Final = 4 * MAX_TASK_DATA_SIZE_BYTES
@@ -130,7 +133,7 @@ class Job(Generic[PeerType]):
 
 @dataclass(slots=True)
 class Step(Generic[PeerType]):
-    """The next `execution_count` executions of `job`, all of one segment."""
+    """The next `execution_count` executions of `job`, of one segment unless a thread runs them."""
 
     job: Job[PeerType]
     execution_count: int
@@ -153,12 +156,22 @@ class Backlog(Generic[PeerType]):
         self._send_message = send_message
         self._step_ms = step_ms
         self._speeds: dict[bytes, ModelSpeed] = {}
+        self._threaded_model_ids: set[bytes] = set()
         # In order of execution. A job leaves when its last step starts.
         self._jobs: list[Job[PeerType]] = []
         self._step: Step[PeerType] | None = None
 
-    def add_model(self, model_id: bytes, manifest: ModelManifest, macs_per_ms: float) -> None:
+    def add_model(
+        self,
+        model_id: bytes,
+        manifest: ModelManifest,
+        macs_per_ms: float,
+        *,
+        is_threaded: bool = False,
+    ) -> None:
         """Set the first estimate of the model's speed, unless it has one."""
+        if is_threaded:
+            self._threaded_model_ids.add(model_id)
         if model_id not in self._speeds:
             self._speeds[model_id] = ModelSpeed(manifest, macs_per_ms, self._read_clock_ms())
 
@@ -223,8 +236,15 @@ class Backlog(Generic[PeerType]):
             return self._step
         return None
 
+    def find_check_time_ms(self) -> float | None:
+        """Return the time before which `check_step` does nothing, unless a task is added."""
+        if (step := self._step) is None:
+            return None
+        times_ms = [job.reply_time_ms for job in (step.job, *self._jobs) if job.can_acknowledge()]
+        return max(step.end_time_ms, min(times_ms) - 2 * STEP_MS) if times_ms else None
+
     def check_step(self) -> None:
-        """Postpone the jobs that the running step is about to make late. Call it every STEP_MS.
+        """Postpone the jobs that the running step is about to make late.
 
         A step may wait for the disk, for much longer than its estimate.
         """
@@ -257,9 +277,11 @@ class Backlog(Generic[PeerType]):
             job.started_count,
             len(job.task.keyed_salts),
         )
+        step_ms, end = self._step_ms, start - start % request_count + request_count
+        if job.task.model_id in self._threaded_model_ids:
+            step_ms, end = max(step_ms, THREAD_STEP_MS), len(costs) - 1
         # By the best speed, or a busy machine would spend more of its time between steps.
-        max_cost = costs[start] + self._step_ms / job.speed.best_ms_per_mac
-        end = start - start % request_count + request_count
+        max_cost = costs[start] + step_ms / job.speed.best_ms_per_mac
         if costs[end] > max_cost:
             end = max(bisect_right(costs, max_cost, start, end) - 1, start + 1)
         macs = costs[end] - costs[start]

@@ -38,9 +38,10 @@ class TaskRun:
         self._batches: list[Sequence[bytes]] = []  # The present segment's outputs, by step.
         self._finished_count = 0
 
-    def run_executions(self, execution_count: int) -> None:
-        """Run the present segment for the next `execution_count` requests."""
+    def run_executions(self, execution_count: int) -> int:
+        """Run up to `execution_count` requests of the present segment, and return their number."""
         task, index, start = self._task, self._segment_index, self._finished_count
+        execution_count = min(execution_count, len(task.keyed_salts) - start)
         if (inputs := self._inputs) is None:
             inputs = self._inputs = decompress_inputs(task)
         if index == task.segment_index and start == 0:
@@ -50,12 +51,13 @@ class TaskRun:
         self._batches.append(self.engine.run_segment(index, inputs))
         self._finished_count = (start + execution_count) % len(task.keyed_salts)
         if self._finished_count:
-            return
+            return execution_count
         outputs = concatenate_batches(self._batches)
         self._segment_index, self._inputs, self._batches = index + 1, outputs, []
         if index >= task.segment_index:
             self.roots.append(compute_root(index + 1, task.keyed_salts, outputs))
             self.outputs.append(outputs)
+        return execution_count
 
 
 def run_task(engine: BaseEngine, task: Task) -> TaskResult:

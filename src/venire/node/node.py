@@ -491,7 +491,12 @@ class Node:
             duration_ms = self.machine.compute_duration_ms(
                 sample.duration_ms, sample.execution_count
             )
-            self._backlog.add_model(model_id, engine.model.manifest, sample.macs / duration_ms)
+            self._backlog.add_model(
+                model_id,
+                engine.model.manifest,
+                sample.macs / duration_ms,
+                is_threaded=engine.footprint.task_bytes > 0,
+            )
 
     def discard_engine(self, engine: BaseEngine) -> None:
         """Withdraw a model with a corrupt segment until the downloader has loaded it again."""

@@ -39,11 +39,15 @@ class TaskRunner:
         )
         self._runs: WeakKeyDictionary[Job[Session], TaskRun] = WeakKeyDictionary()
         self._is_running = False
+        self._is_on_thread = False
+        self._check_timer: asyncio.TimerHandle | None = None
 
     def submit_task(self, session: Session, task: Task) -> None:
         check_inputs(task)
         self.backlog.add_task(session, task, task.ttl_ms - session.compute_remaining_ms(task))
         self._schedule_step()
+        if self._is_on_thread:
+            self._schedule_check()
 
     def _schedule_step(self) -> None:
         """The sockets are read between two steps, so no gateway's tasks wait unacknowledged."""
@@ -64,23 +68,33 @@ class TaskRunner:
             run = self._runs[job] = TaskRun(engine, job.task)
         if run.engine.footprint.task_bytes:
             loop = asyncio.get_running_loop()
-            future = loop.run_in_executor(None, _run_timed_step, run, step.execution_count)
+            future = loop.run_in_executor(None, _run_timed_step, run, step)
             future.add_done_callback(partial(self._handle_thread_result, step))
-            loop.call_later(STEP_MS / 1000, self._check_thread, future)
+            self._is_on_thread = True
+            self._schedule_check()
             return
         try:
-            cpu_time_s = _run_timed_step(run, step.execution_count)
+            cpu_time_s = _run_timed_step(run, step)
         except Exception as error:
             self._handle_error(job, error)
         else:
             self._await_step_end(step, cpu_time_s)
 
-    def _check_thread(self, future: asyncio.Future[float]) -> None:
-        if not future.done():
-            self.backlog.check_step()
-            asyncio.get_running_loop().call_later(STEP_MS / 1000, self._check_thread, future)
+    def _schedule_check(self, min_delay_ms: float = 0.0) -> None:
+        """Polling would wake the loop many times per step on a busy machine."""
+        if self._check_timer:
+            self._check_timer.cancel()
+        if self._is_on_thread and (time_ms := self.backlog.find_check_time_ms()) is not None:
+            delay_s = max(time_ms - read_clock_ms(), min_delay_ms) / 1000
+            self._check_timer = asyncio.get_running_loop().call_later(delay_s, self._check_step)
+
+    def _check_step(self) -> None:
+        self.backlog.check_step()
+        self._schedule_check(STEP_MS)
 
     def _handle_thread_result(self, step: Step[Session], future: asyncio.Future[float]) -> None:
+        self._is_on_thread = False
+        self._schedule_check()
         if error := future.exception():
             self._handle_error(step.job, error)
         else:
@@ -116,8 +130,9 @@ class TaskRunner:
             self._handler.handle_result(job.peer, job.task, result)
 
 
-def _run_timed_step(run: TaskRun, execution_count: int) -> float:
+def _run_timed_step(run: TaskRun, step: Step[Session]) -> float:
     """Return the CPU time in seconds."""
-    start_cpu_s = time.thread_time()
-    run.run_executions(execution_count)
+    start_cpu_s, remaining_count = time.thread_time(), step.execution_count
+    while remaining_count and not step.job.is_cancelled:
+        remaining_count -= run.run_executions(remaining_count)
     return time.thread_time() - start_cpu_s
