@@ -8,12 +8,12 @@ from venire.model.kernels.backends import Backend
 from venire.model.kernels.encoder import compile_encoder_kernel
 from venire.model.kernels.vectors import VECTOR_SIZE_BYTES
 from venire.model.segments import Footprint, MappedSegment, SegmentCache, StoredTable
-from venire.model.transformer.architecture import EncoderConfig, pad_width
+from venire.model.transformer.architecture import EncoderConfig
 from venire.model.transformer.reference import LAST_INDEX, ReferenceEncoder, StageSource
 from venire.model.transformer.stacks import (
-    MAX_CALL_TOKEN_COUNT,
     StackRunner,
     align_size,
+    count_call_tokens,
     lay_out_scratch,
     pack_tensors,
 )
@@ -31,6 +31,7 @@ class TunedEncoder(ReferenceEncoder):
         super().__init__(model.manifest, weights)
         config = weights.config
         self._cache, self._scratch_bytes = cache, _compute_scratch_size(config)
+        self._call_token_count = count_call_tokens(config)
         self._segments = [
             MappedSegment(pack_tensors(weights, names, backend), directory)
             for names in _list_segment_tensors(model.outline, config)
@@ -49,7 +50,7 @@ class TunedEncoder(ReferenceEncoder):
         with self._cache.load_segment(self._segments[stage_index], self._scratch_bytes):
             return [
                 output
-                for group in self._runner.split_sources(sources)
+                for group in self._runner.split_sources(sources, self._call_token_count)
                 for output in self._runner.run_sequences(blocks, group, has_head=has_head)
             ]
 
@@ -73,9 +74,9 @@ def estimate_encoder_footprint(outline: Outline, config: EncoderConfig) -> Footp
 
 
 def _compute_scratch_size(config: EncoderConfig) -> int:
-    layout = lay_out_scratch(config, MAX_CALL_TOKEN_COUNT, pad_width(config.max_token_count))
-    # The rows of the table of words are in memory twice while they are joined.
-    return layout[-1] + 2 * MAX_CALL_TOKEN_COUNT * config.state_width
+    token_count = count_call_tokens(config)
+    words_size = token_count * config.state_width
+    return lay_out_scratch(config, align_size(token_count), config.max_token_count)[-1] + words_size
 
 
 def _list_segment_tensors(outline: Outline, config: EncoderConfig) -> list[list[str]]:

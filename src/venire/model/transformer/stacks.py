@@ -13,7 +13,7 @@ from venire.model.kernels.matrices import pack_matrix
 from venire.model.kernels.vectors import VECTOR_SIZE_BYTES
 from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
-from venire.model.transformer.architecture import MAX_TOKEN_COUNT, EncoderConfig, pad_width
+from venire.model.transformer.architecture import MAX_TOKEN_COUNT, EncoderConfig
 from venire.model.transformer.reference import StageSource
 from venire.model.transformer.weights import EncoderWeights
 from venire.model.transformer.windows import TokenSequence
@@ -21,8 +21,6 @@ from venire.model.transformer.windows import TokenSequence
 # Sequences share one pass over the weights up to this many tokens. More gain nothing, and the
 # operands of a product would leave the L2 cache: journal/model-families.md.
 MAX_STACK_TOKEN_COUNT: Final = 256
-# The interpreter has cold caches after each call of the kernel, so one call runs several stacks.
-MAX_CALL_TOKEN_COUNT: Final = 2 * MAX_TOKEN_COUNT
 _NO_TOKENS: Final = np.empty((0, 2), np.int64)
 _NO_INDICES: Final = np.empty(0, np.int64)
 
@@ -53,7 +51,7 @@ class StackRunner:
         self.block_table = np.array(blocks, np.int64)
 
     def split_sources(
-        self, sources: Sequence[StageSource], max_token_count: int = MAX_CALL_TOKEN_COUNT
+        self, sources: Sequence[StageSource], max_token_count: int
     ) -> Iterator[Sequence[StageSource]]:
         start = total_count = 0
         for index, token_count in enumerate(self._count_tokens(sources)):
@@ -69,23 +67,24 @@ class StackRunner:
         """Run rows of `block_table`. Return each encoded state, or each result of `run_head`."""
         dimensions, token_counts = self._dimensions, self._count_tokens(sources)
         row_starts = list(accumulate(token_counts, initial=0))
-        row_count = row_starts[-1]
+        row_count, has_tokens = row_starts[-1], not isinstance(sources[0], bytes)
+        if has_tokens:
+            words, *tokens = self._gather_tokens(cast("Sequence[TokenSequence]", sources))
+        # Rounding makes the layouts few.
         stack_row_count = max(min(row_count, dimensions.max_stack_row_count), *token_counts)
-        *offsets, total_size = lay_out_scratch(
-            self._config, pad_width(row_count), pad_width(stack_row_count)
-        )
+        stack_row_count = min(align_size(stack_row_count), dimensions.max_token_count)
+        *offsets, total_size = lay_out_scratch(self._config, align_size(row_count), stack_row_count)
         scratch = np.empty(total_size + VECTOR_SIZE_BYTES, np.uint8)
         start = align_size(origin := scratch.ctypes.data)
         buffers = Buffers(*[start + offset for offset in offsets])
         activations, size = scratch.data[buffers.activation - origin :], dimensions.token_size_bytes
         arguments = dimensions, blocks, buffers, np.array(row_starts)
-        if isinstance(sources[0], bytes):
+        if has_tokens:
+            self._run_kernel(*arguments, self._embedding._replace(words=words.ctypes.data), *tokens)
+        else:
             for first, source in zip(row_starts, sources, strict=False):
                 activations[first * size : first * size + len(source)] = source  # type: ignore[assignment]
             self._run_kernel(*arguments, self._embedding, _NO_TOKENS, _NO_INDICES)
-        else:
-            words, *tokens = self._gather_tokens(cast("Sequence[TokenSequence]", sources))
-            self._run_kernel(*arguments, self._embedding._replace(words=words.ctypes.data), *tokens)
         if not has_head:
             return [
                 bytes(activations[first * size : end * size]) for first, end in pairwise(row_starts)
@@ -149,11 +148,19 @@ def pack_tensors(
             yield name, tensors[name].astype("i4") if part == "residual_gains" else tensors[name]
 
 
+def count_call_tokens(config: EncoderConfig) -> int:
+    """Return the most tokens of a node's call of the kernel, after which Python has cold caches.
+
+    With more, a node would need more memory than that of release 0.4.0.
+    """
+    return 7 * config.max_token_count // 4
+
+
 def align_size(size: int) -> int:
     return size + -size % VECTOR_SIZE_BYTES
 
 
-@lru_cache(1024)
+@lru_cache(256)
 def lay_out_scratch(config: EncoderConfig, row_count: int, stack_row_count: int) -> list[int]:
     """Return the offset of each buffer, followed by the total size."""
     sizes, all_sizes = map(config.compute_scratch_sizes, (stack_row_count, row_count))
