@@ -82,6 +82,7 @@ class Backend(ProcessConnection[_Incoming]):
         super().__init__()
         self.settings_event = asyncio.Event()
         self.throttle = Throttle()
+        self.submission_count = 0  # Of calls, however many texts they have.
         self._call_ids = count()
         self._mailboxes: dict[int, Mailbox] = {}
         self._sender = BatchSender(self)
@@ -99,6 +100,7 @@ class Backend(ProcessConnection[_Incoming]):
         self._queue_call(call)
 
     def send_submit(self, submit: messages.Submit, mailbox: Mailbox) -> None:
+        self.submission_count += 1
         for read in submit.reads:
             self._mailboxes[read.call_id] = mailbox
         self._queue_call(submit)

@@ -17,6 +17,7 @@ from venire.gateway.frontend.open_inference import OpenInferenceRoutes
 from venire.gateway.frontend.openai import OpenAiRoutes
 from venire.gateway.frontend.openapi import create_openapi_route
 from venire.gateway.frontend.operations import OperationRoutes
+from venire.gateway.frontend.polling import poll_under_load
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.router import Router
 from venire.gateway.frontend.text_inference import TextInferenceRoutes
@@ -89,7 +90,8 @@ async def serve_api(
     ]
     server = HttpServer(Router([*routes, create_openapi_route(routes)], backend, response_counter))
     await backend.settings_event.wait()
-    if https:
-        await run_together(server.run(sockets, https), https.follow_files())
-    else:
-        await server.run(sockets, None)
+    await run_together(
+        server.run(sockets, https),
+        poll_under_load(lambda: backend.submission_count),
+        *([https.follow_files()] if https else []),
+    )
