@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from tests.delivery.harness import count_open_streams, get_cache_url, list_keys, wait_until
 from tests.support.fakes import FakeEngine
 from tests.support.ports import allocate_address
-from venire.gateway.delivery import sender, subscriptions
+from venire.gateway.delivery import relay, sender, subscriptions
 from venire.node.execution import run_task
 from venire.node.node import MembershipEndedError
 from venire.protocol import messages
@@ -194,6 +194,23 @@ async def test_largest_task_and_a_large_claim_arrive_whole(network):
         item for items in run_task(FakeEngine(), task).outputs for item in items
     )
     await network.run_task(nodes)
+
+
+async def test_worker_task_overtakes_the_frames_of_other_links(network, monkeypatch):
+    network.start_gateway()
+    *checkers, worker = await network.add_nodes(4)
+    link_ids, write_chunk = [], relay._NodeLink.write_chunk
+
+    def record_write(link):
+        if size_bytes := write_chunk(link):
+            link_ids.append(link._link_id)
+        return size_bytes
+
+    monkeypatch.setattr(relay._NodeLink, "write_chunk", record_write)
+    await asyncio.gather(
+        network.run_task(checkers), network.run_task([worker], network.build_task(draw=None))
+    )
+    assert link_ids == [network.links[key].link_id for key in list_keys([worker, *checkers])]
 
 
 async def test_node_reads_the_cached_task_of_link_version_3(network, monkeypatch):

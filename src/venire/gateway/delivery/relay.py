@@ -8,7 +8,7 @@ import asyncio
 import logging
 import secrets
 import socket
-from collections import deque
+from collections import OrderedDict, deque
 from contextlib import ExitStack
 from functools import partial
 from itertools import count
@@ -30,6 +30,7 @@ from venire.service import run_service
 from venire.transport import tls
 from venire.transport.accepting import AnonymousConnection, Listener, open_server_sockets
 from venire.transport.dialing import enable_keepalive, read_acknowledged_size, read_round_trip_ms
+from venire.transport.framing import CLOSE_TIMEOUT_S
 from venire.transport.messaging import MessageConnection, PeerError, encode_message
 from venire.transport.revocation import RevocationSet
 
@@ -42,6 +43,10 @@ _MAX_HELLO_SIZE_BYTES: Final = 1024
 # A frame is encrypted for a link one chunk at a time, as its socket drains, so the recipients of a
 # large task share one copy of it.
 _CHUNK_SIZE_BYTES: Final = 512 * 1024
+# The chunks that a relay writes, in about 1 ms, before it reads its sockets again. Each counts as
+# at least 16 KiB, for its system call.
+_SLICE_SIZE_BYTES: Final = 512 * 1024
+_MIN_WRITE_SIZE_BYTES: Final = 16 * 1024
 # A paused node's frames are dropped once this much is queued for it.
 _MAX_QUEUE_SIZE_BYTES: Final = 4 * 1024 * 1024
 # While the gateway is this far behind, replies are dropped and their senders count as late.
@@ -58,7 +63,8 @@ class Deliver(messages.Message, frozen=True):
 
     link_ids: list[int]
     frame: bytes
-    max_reply_size_bytes: int = 0  # Has an effect only above MAX_MESSAGE_SIZE_BYTES.
+    # Of a worker's claim, and otherwise 0. It raises the link's limit of MAX_MESSAGE_SIZE_BYTES.
+    max_reply_size_bytes: int = 0
     reply_count: int = 2  # The messages to which the frame entitles each node.
 
 
@@ -111,7 +117,11 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         if command.max_reply_size_bytes > MAX_MESSAGE_SIZE_BYTES:
             self._raise_frame_limit(command.max_reply_size_bytes)
         self.credit_count = min(self.credit_count + command.reply_count, 4096)
-        self.send_frame(command.frame)
+        # A batch waits for six workers in turn, so their tasks overtake other links' frames.
+        if command.max_reply_size_bytes:
+            self.send_frame(command.frame)
+        else:
+            self._queue_frame(command.frame)
 
     def send_model_chunk(self, command: SendModelChunk) -> None:
         """A request frees the node's slot, so a pipelined one would fill the uplink's queue."""
@@ -130,22 +140,30 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
             self._revocations_digest = digest
 
     def send_frame(self, frame: bytes) -> bool:
-        if not self._queued_chunks and len(frame) <= _CHUNK_SIZE_BYTES and self.is_writable:
-            self.transport.write(frame)
-            return True
-        if self._queue_size_bytes > _MAX_QUEUE_SIZE_BYTES:
-            return False
-        is_idle = not self._queued_chunks
-        for start in range(0, len(frame), _CHUNK_SIZE_BYTES):
-            self._queued_chunks.append(memoryview(frame)[start : start + _CHUNK_SIZE_BYTES])
-        self._queue_size_bytes += len(frame)
-        if is_idle:
-            self._write_chunk()
-        return True
+        """Write the link's first chunk at once."""
+        is_queued = self._queue_frame(frame)
+        self.write_chunk()
+        return is_queued
+
+    def write_chunk(self) -> int:
+        """Return the number of bytes written. The relay calls this again if more are queued."""
+        if not (self._queued_chunks and self.is_writable):
+            return 0
+        chunk = self._queued_chunks.popleft()
+        self._queue_size_bytes -= len(chunk)
+        self.transport.write(chunk)
+        if self._queued_chunks:
+            self._relay.schedule_write(self)
+        return len(chunk)
+
+    def close(self, *, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
+        while self.write_chunk():
+            pass
+        super().close(timeout_s=timeout_s)
 
     def resume_writing(self) -> None:
         super().resume_writing()
-        self._loop.call_soon(self._write_chunk)
+        self._relay.schedule_write(self)
 
     def handle_open(self) -> None:
         enable_keepalive(self.transport)
@@ -180,12 +198,15 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         self.credit_count = min(earned_count, _INITIAL_CREDIT_COUNT)
         return self.credit_count
 
-    def _write_chunk(self) -> None:
-        if self._queued_chunks and self.is_writable:
-            chunk = self._queued_chunks.popleft()
-            self._queue_size_bytes -= len(chunk)
-            self.transport.write(chunk)
-            self._loop.call_soon(self._write_chunk)
+    def _queue_frame(self, frame: bytes) -> bool:
+        while self._queue_size_bytes > _MAX_QUEUE_SIZE_BYTES:
+            if not self.write_chunk():
+                return False
+        for start in range(0, len(frame), _CHUNK_SIZE_BYTES):
+            self._queued_chunks.append(memoryview(frame)[start : start + _CHUNK_SIZE_BYTES])
+        self._queue_size_bytes += len(frame)
+        self._relay.schedule_write(self)
+        return True
 
     def _raise_frame_limit(self, size_bytes: int) -> None:
         """Accept a large claim for as long as it can be useful, so that few links buffer one."""
@@ -248,6 +269,9 @@ class Relay(ProcessConnection[RelayCommand]):
         self._events: RelayEvents = []
         self._next_flush_time_s = 0.0
         self._claim_size_bytes = 0
+        # The links that may have a chunk to write, in order.
+        self._ready_links: OrderedDict[_NodeLink, None] = OrderedDict()
+        self._is_write_scheduled = False
 
     def handle_message(self, message: RelayCommand) -> None:
         if isinstance(message, Ping):
@@ -275,6 +299,12 @@ class Relay(ProcessConnection[RelayCommand]):
                 for link in self.links.values():
                     link.send_revocations(revocations.digest, frame)
 
+    def schedule_write(self, link: _NodeLink) -> None:
+        self._ready_links[link] = None
+        if not self._is_write_scheduled:
+            self._is_write_scheduled = True
+            self._loop.call_soon(self._write_chunks)
+
     def is_backlogged(self) -> bool:
         size_bytes = self._claim_size_bytes + self.transport.get_write_buffer_size()
         return size_bytes > _MAX_BACKLOG_SIZE_BYTES
@@ -289,6 +319,15 @@ class Relay(ProcessConnection[RelayCommand]):
             self._loop.call_soon(self._flush_events)
         elif len(self._events) == 1:
             self._loop.call_later(delay_s, self._flush_events)
+
+    def _write_chunks(self) -> None:
+        size_bytes = 0
+        while self._ready_links and size_bytes < _SLICE_SIZE_BYTES:
+            link, _ = self._ready_links.popitem(last=False)
+            size_bytes += max(link.write_chunk(), _MIN_WRITE_SIZE_BYTES)
+        self._is_write_scheduled = bool(self._ready_links)
+        if self._ready_links:
+            self._loop.call_soon(self._write_chunks)
 
     def _flush_events(self) -> None:
         if self._events:
