@@ -29,6 +29,25 @@ def test_burst_shares_batches_of_bounded_size(create_network):
     assert (sum(sizes), max(sizes)) == (1200, MAX_BATCH_SIZE)
 
 
+@pytest.mark.parametrize(
+    ("rules_version", "is_bulk", "expected_size"),
+    [(3, True, 256), (4, False, 256), (4, True, 1024)],
+)
+def test_only_bulk_items_of_rules_version_4_have_larger_batches(
+    create_network, rules_version, is_bulk, expected_size
+):
+    network = create_network(rules_version=rules_version)
+    network.executor.scheduler.window.size_ms = 1000.0
+    requests = [network.create_request(str(index), str(index)) for index in range(1100)]
+    for request in requests:
+        request.is_bulk = is_bulk
+        network.bind_requests([request])
+        network.executor.scheduler.add_request(request, network.now_ms)
+    network.run_until_idle()
+    network.assert_certified([network.get_reply(str(index)) for index in range(1100)])
+    assert max(item.request_count for item in network.list_effects(BatchReport)) == expected_size
+
+
 def test_settled_batch_is_freed_without_the_garbage_collector(create_network):
     def count_batches():
         return sum(type(item) is Batch for item in gc.get_objects())

@@ -31,9 +31,9 @@ MAX_DEADLINE_MS: Final = 3_600_000
 # An encoded `ModelInput` has a header of 4 bytes.
 MAX_INPUT_SIZE_BYTES: Final = 4 + MAX_QUERY_SIZE_BYTES + MAX_TEXT_SIZE_BYTES
 
-# Requests per task, `Accept` entry and `Settle` entry.
+# Requests per `Accept` entry and `Settle` entry.
 MAX_BATCH_SIZE: Final = 256
-# Requests per `Certify` entry. Several `Bind` entries then precede it.
+# Requests per task and per `Certify` entry. Several `Bind` entries then precede it.
 MAX_CERTIFIED_BATCH_SIZE: Final = 1024
 # Text per task and per `Accept` entry: the size of MAX_BATCH_SIZE activations.
 MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024

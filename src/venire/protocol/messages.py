@@ -24,9 +24,8 @@ from venire.protocol.encoding import Hash, Name, Uint, hash_fields
 from venire.protocol.entries import Join, Leave
 from venire.protocol.evidence import Draw, SegmentIndex
 from venire.protocol.limits import (
-    MAX_BATCH_SIZE,
-    MAX_BATCH_TEXT_SIZE_BYTES,
     MAX_CACHE_COUNT,
+    MAX_CERTIFIED_BATCH_SIZE,
     MAX_GATEWAY_COUNT,
     MAX_MODEL_COUNT,
     SEGMENT_COUNT,
@@ -36,9 +35,9 @@ from venire.protocol.limits import (
 # gateways of the previous version, so nodes are upgraded first.
 LINK_VERSION: Final = 4
 # 128 bytes per request for its key, its salt and lengths, and the other fields of a task or claim.
-MAX_METADATA_SIZE_BYTES: Final = 128 * MAX_BATCH_SIZE + 1024
-# Bounds every message but a task or a claim.
-MAX_MESSAGE_SIZE_BYTES: Final = MAX_BATCH_TEXT_SIZE_BYTES + MAX_METADATA_SIZE_BYTES
+MAX_METADATA_SIZE_BYTES: Final = 128 * MAX_CERTIFIED_BATCH_SIZE + 1024
+# Bounds every message but a task or a large claim. It fits a claim of 256 of a mixer's activations.
+MAX_MESSAGE_SIZE_BYTES: Final = 417 * 1024
 # The inputs of a task or the outputs of a claim: 40 requests of 512 tokens for BERT-base. The
 # receiver of a larger message closes the connection.
 MAX_TASK_DATA_SIZE_BYTES: Final = 16 * 1024 * 1024
@@ -217,7 +216,9 @@ class Task(Message, frozen=True, kw_only=True):
     model_id: Hash
     segment_index: SegmentIndex
     draw: Draw | None  # None for a worker.
-    keyed_salts: Annotated[tuple[KeyedSalt, ...], Meta(min_length=1, max_length=MAX_BATCH_SIZE)]
+    keyed_salts: Annotated[
+        tuple[KeyedSalt, ...], Meta(min_length=1, max_length=MAX_CERTIFIED_BATCH_SIZE)
+    ]
     # One input of segment `input_segment_index` per request. The node first runs the segments
     # from there to `segment_index`.
     inputs: tuple[bytes, ...]
@@ -232,10 +233,10 @@ class Task(Message, frozen=True, kw_only=True):
     # A node sends no Acknowledgement while it expects to reply within this time of the arrival.
     acknowledgement_threshold_ms: Uint = 0
     # If there are sizes, `inputs` is empty, and this is one Zstandard frame of their concatenation.
-    input_sizes: Annotated[tuple[InputSize, ...], Meta(max_length=MAX_BATCH_SIZE)] = ()
+    input_sizes: Annotated[tuple[InputSize, ...], Meta(max_length=MAX_CERTIFIED_BATCH_SIZE)] = ()
     compressed_inputs: bytes = b""
     # Per request, the estimated cost of one segment. If it is empty, the inputs' sizes give that.
-    segment_macs: Annotated[tuple[Uint, ...], Meta(max_length=MAX_BATCH_SIZE)] = ()
+    segment_macs: Annotated[tuple[Uint, ...], Meta(max_length=MAX_CERTIFIED_BATCH_SIZE)] = ()
     is_rice_coded: bool = False  # Whether `compressed_inputs` is a Rice code instead.
 
     def list_input_sizes(self) -> tuple[int, ...]:
@@ -291,7 +292,9 @@ class Claim(Message, frozen=True):
     input_root: Hash | None = None
     is_compressed: bool = False  # If so, `outputs` is one Zstandard frame with its content size.
     # Empty if all outputs have one size.
-    output_sizes: Annotated[tuple[Uint, ...], Meta(max_length=SEGMENT_COUNT * MAX_BATCH_SIZE)] = ()
+    output_sizes: Annotated[
+        tuple[Uint, ...], Meta(max_length=SEGMENT_COUNT * MAX_CERTIFIED_BATCH_SIZE)
+    ] = ()
     # The output root and the worker signature of each segment before the last.
     inner_roots: InnerRoots = ()
     inner_signatures: Annotated[tuple[bls.Signature, ...], Meta(max_length=SEGMENT_COUNT - 1)] = ()

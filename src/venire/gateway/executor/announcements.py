@@ -12,13 +12,13 @@ from msgspec import Meta
 
 from venire.gateway.executor.latency import MIN_TTL_MS
 from venire.gateway.executor.request import Request
-from venire.protocol.limits import MAX_BATCH_SIZE
+from venire.protocol.limits import MAX_CERTIFIED_BATCH_SIZE
 from venire.protocol.messages import Message
 
 MAX_DEFERRAL_MS: Final = MIN_TTL_MS
 # A false match only delays a commit.
 _PREFIX_SIZE_BYTES: Final = 8
-MAX_PREFIXES_SIZE_BYTES: Final = MAX_BATCH_SIZE * _PREFIX_SIZE_BYTES
+MAX_PREFIXES_SIZE_BYTES: Final = MAX_CERTIFIED_BATCH_SIZE * _PREFIX_SIZE_BYTES
 _MAX_RANK: Final = 255
 _MAX_COUNT_PER_GATEWAY: Final = 64
 # Per maintenance interval, so that a rate covers about 1.5 s.

@@ -8,6 +8,7 @@ from venire.protocol.limits import (
     MAX_BATCH_RESULT_SIZE_BYTES,
     MAX_BATCH_SIZE,
     MAX_BATCH_TEXT_SIZE_BYTES,
+    MAX_CERTIFIED_BATCH_SIZE,
     SEGMENT_COUNT,
 )
 from venire.protocol.manifest import ModelManifest
@@ -50,21 +51,23 @@ class Request:
     is_active: bool = True
     is_demoted: bool = False  # Whether it has been part of a backlog.
 
-    def set_cost(self, manifest: ModelManifest, slowdown: float) -> None:
+    def set_cost(self, manifest: ModelManifest, slowdown: float, rules_version: int = 3) -> None:
         """`slowdown` is the pool's, against the reference core."""
         text_size = len(self.text)
         size_bytes = text_size + (SEGMENT_COUNT - 1) * manifest.estimate_activation_size(text_size)
         self.segment_macs = manifest.estimate_input_macs(self.text)
         self.reference_ms = self.segment_macs / REFERENCE_MACS_PER_MS
+        # A larger batch costs less for each request, but takes too long for an interactive one.
+        is_large = self.is_bulk and rules_version >= 4
         self.batch_share = max(
-            1 / (MAX_BATCH_SIZE + 0.5),
+            1 / ((MAX_CERTIFIED_BATCH_SIZE if is_large else MAX_BATCH_SIZE) + 0.5),
             text_size / MAX_BATCH_TEXT_SIZE_BYTES,
             compute_max_output_size(manifest, text_size) / MAX_TASK_DATA_SIZE_BYTES,
             manifest.compute_max_result_size(text_size) / MAX_BATCH_RESULT_SIZE_BYTES,
         )
         self.cost_ms = max(
             slowdown * self.reference_ms + size_bytes / SEGMENT_COUNT / _BYTES_PER_MS,
-            self.batch_share * FULL_BATCH_COST_MS,
+            max(self.batch_share, 1 / (MAX_BATCH_SIZE + 0.5)) * FULL_BATCH_COST_MS,
         )
 
 

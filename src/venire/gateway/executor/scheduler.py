@@ -149,7 +149,8 @@ class Scheduler:
         if manifest := self._epoch.manifests.get(request.model_id):
             request.arrival_time_ms = self._arrival_time_ms = now_ms
             request.is_active, request.is_demoted = True, False
-            request.set_cost(manifest, self._loads.get_pool_slowdown(request.model_id))
+            slowdown = self._loads.get_pool_slowdown(request.model_id)
+            request.set_cost(manifest, slowdown, self._epoch.policy.rules_version)
             self.requests[request.key] = request
             self._count_size(request, 1)
             self.queue.push_request(request)

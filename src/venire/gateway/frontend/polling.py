@@ -36,6 +36,6 @@ async def poll_under_load(get_submission_count: Callable[[], int]) -> None:
             if idle_count == 2:
                 idle_count = 0
                 # A gateway's frontends wake together, so their calls share its main loop's wakeup.
-                time.sleep(-time.time() % POLL_INTERVAL_S)  # noqa: ASYNC251
+                time.sleep(-time.time() % POLL_INTERVAL_S)
         rate = (get_submission_count() - start_count) / (time.monotonic() - start_s)
         is_loaded = rate >= MIN_SUBMISSION_RATE
