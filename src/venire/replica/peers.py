@@ -45,6 +45,8 @@ BURST_DURATION_S: Final = 2
 _MAX_UNSOLICITED_SIZE_BYTES: Final = 4096
 # A response that arrives at least this fast does not time out. All peers may share one slow link.
 _MIN_BYTES_PER_SECOND: Final = 4096
+# Polls, the feed and failure reports.
+_CONNECTION_KIND_COUNT: Final = 3
 
 
 class PeerBudget:
@@ -68,7 +70,7 @@ class InboundPeer(MessageConnection[Query]):
         )
         self._mesh = mesh
         self._registry: dict[str, InboundPeer] = {}
-        self.role = self.name = ""
+        self.role = self.name = self._registry_key = ""
         self.signed_round: int | None = None
         self.last_shared_round = 0
         self.is_transfer_pending = False
@@ -81,7 +83,13 @@ class InboundPeer(MessageConnection[Query]):
         self.budget = self._mesh.budgets[self.name]
         enable_keepalive(self.transport)
         if self.name != self._mesh.name:  # Commands on this machine may run concurrently.
-            self._register_connection(self._mesh.new_connections)
+            # A gateway that starts dials a connection of each kind at once.
+            registry = self._mesh.new_connections
+            keys = [f"{self.name}/{index}" for index in range(_CONNECTION_KIND_COUNT)]
+            self._register_connection(
+                registry,
+                min(keys, key=lambda key: key in registry and registry[key].last_received_s),
+            )
 
     def handle_message(self, message: Query) -> None:
         mesh = self._mesh
@@ -90,19 +98,21 @@ class InboundPeer(MessageConnection[Query]):
         is_subscription = isinstance(message, messages.SubscribeFailures)
         # A gateway's feed must not replace the connection of its archive, which has the same name.
         if self._registry is mesh.new_connections and not isinstance(message, messages.OpenFeed):
-            self._register_connection(mesh.failure_subscribers if is_subscription else mesh.inbound)
+            self._register_connection(
+                mesh.failure_subscribers if is_subscription else mesh.inbound, self.name
+            )
         if not is_subscription:
             mesh.handle_query(self, message)
 
     def handle_close(self) -> None:
-        if self._registry.get(self.name) is self:
-            del self._registry[self.name]
+        if self._registry.get(self._registry_key) is self:
+            del self._registry[self._registry_key]
 
-    def _register_connection(self, registry: dict[str, "InboundPeer"]) -> None:
+    def _register_connection(self, registry: dict[str, "InboundPeer"], key: str) -> None:
         self.handle_close()
-        if previous := registry.get(self.name):
+        if previous := registry.get(key):
             previous.abort()
-        self._registry, registry[self.name] = registry, self
+        self._registry, self._registry_key, registry[key] = registry, key, self
 
 
 class OutboundPeer(MessageConnection[Response]):
