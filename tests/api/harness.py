@@ -67,6 +67,9 @@ class Caller:
         path = f"/v1/requests/{quote(request_id, safe='')}?wait_ms={wait_ms}"
         return self.send_request("GET", path)
 
+    def erase_request(self, request_id):
+        return self.send_request("DELETE", f"/v1/requests/?request_id={quote(request_id, safe='')}")
+
     def get_status(self):
         return self.send_request("GET", "/v1/status").decode_json()
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tests.api.harness import CLAUSE, assert_problem, create_callers, generate_id
 from tests.conftest import create_running_cluster
 from tests.support.commands import invoke_command
+from tests.support.entries import build_pruning_fields
 from tests.support.waiting import wait_until
 from venire.client import Client
 from venire.client.errors import PrunedError
@@ -20,6 +21,7 @@ from venire.client.export import export_public_log
 from venire.deploy.operator import OperatorDirectory
 from venire.protocol.api import Policies
 from venire.protocol.authorization import sign_policy, sign_revocation
+from venire.protocol.header import Header
 
 
 @pytest.fixture(scope="module")
@@ -70,7 +72,9 @@ def test_operator_entries_apply_once_and_prune_answers(cluster):
     assert caller.submit_text("pruned").status == 200
     policies = msgspec.json.decode(caller.send_request("GET", "/v1/log/policy").body, type=Policies)
     pruned_round = caller.get_status()["prunable_round"]
-    policy = replace(policies.latest, sequence=1, pruned_round=pruned_round)
+    lines = caller.send_request("GET", f"/v1/log/rounds?first={pruned_round}").body.splitlines()
+    header = msgspec.convert(msgspec.json.decode(lines[0])["header"], Header)
+    policy = replace(policies.latest, sequence=1, **build_pruning_fields(header))
     assert_problem(submit_entry(sign_policy(policy, **keys | {"operator_secret": bytes(32)})), 403)
     skipping_change = sign_policy(replace(policy, sequence=2), **keys)
     assert_problem(submit_entry(skipping_change), 409, "expected 1")

@@ -26,7 +26,15 @@ from venire.protocol import bls, entries, messages
 from venire.protocol.authorization import sign_join, sign_leave
 from venire.protocol.invitation import decode_invitation
 from venire.protocol.policy import decode_genesis
-from venire.replica.messages import FetchRounds, Poll, Status, TakeSnapshot
+from venire.replica.messages import (
+    FetchCheckpoint,
+    FetchKeys,
+    FetchPages,
+    FetchRounds,
+    Poll,
+    Status,
+    TakeSnapshot,
+)
 from venire.tenancy.secret_file import read_secrets
 from venire.transport import authority, tls
 from venire.transport.dialing import parse_address
@@ -151,9 +159,9 @@ async def test_peer_port_survives_mutated_queries(cluster, tmp_path, role, seed)
     )
     address = list_operator_addresses(cluster)[role]
     open_connection = partial(connect, address, role, tls.create_client_context(files))
-    await send_mutants(
-        open_connection, [Poll(1), FetchRounds(1, 100), TakeSnapshot()], Random(seed)
-    )
+    samples = [Poll(1), FetchRounds(1, 100), TakeSnapshot(), FetchCheckpoint()]
+    samples += [FetchPages((bytes(32),)), FetchKeys(1, b"", b"\xff" * 16)]
+    await send_mutants(open_connection, samples, Random(seed))
     connection = await open_connection()
     connection.send_message(Poll(0))
     await wait_until_async(lambda: connection.messages)

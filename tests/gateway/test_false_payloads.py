@@ -17,7 +17,12 @@ CORRUPTIONS = {
 }
 
 
-@pytest.mark.parametrize("corruption", CORRUPTIONS)
+# From rules version 4, an entry without an itemized payload is malformed.
+@pytest.mark.parametrize(
+    ("cluster", "corruption"),
+    [(3, "not itemized"), (3, "empty"), (4, "preamble"), (4, "items")],
+    indirect=["cluster"],
+)
 @pytest.mark.parametrize("entry_type", [Accept, Settle])
 def test_other_gateways_keep_serving(cluster, clients, monkeypatch, entry_type, corruption):
     async def append_false_entry(store, entry, payload=b""):

@@ -1,14 +1,16 @@
 """Retention keeps up with many tenants, and behind a gateway that cannot erase."""
 
+from hashlib import sha256
 from unittest.mock import patch
 
 import pytest
 
 from tests.simulation.storage import LOG_NAME
+from tests.support.entries import build_binding
 from venire.archive.erasure import tenant_index, tenant_sweep
 from venire.protocol.authorization import sign_tenants
-from venire.protocol.entries import Accept, Erase, ErasureTarget, encode_record, hash_payload
-from venire.protocol.payloads import encode_mask, hash_items
+from venire.protocol.entries import Erase, ErasureTarget, encode_record
+from venire.protocol.payloads import encode_mask
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import Tenant, encrypt_tenants
 
@@ -36,14 +38,14 @@ def bind_requests(cluster, tenants):
     payload = Keyring(cluster.keys.gateway_secret, bytes).encrypt_inputs(
         [tenant.tenant_id for tenant in tenants], [b"text"] * count
     )
-    entry = Accept(
+    entry = build_binding(
+        cluster.read_header(),
+        payload,
         gateway="gateway-1",
         model_id=cluster.keys.model_id,
-        request_keys=tuple(prefix + tenant.tenant_id for tenant in tenants),
+        request_keys=tuple(sha256(prefix + tenant.tenant_id).digest() for tenant in tenants),
         input_commitments=(bytes(32),) * count,
         deadlines_ms=(0,) * count,
-        payload_hash=hash_payload(payload),
-        items_hash=hash_items(payload),
     )
     cluster.log.append_record(encode_record(entry, payload))
     return cluster.log.get_end_position()

@@ -12,7 +12,7 @@ DRAW = Draw(bytes(32), bytes(48))
 @pytest.fixture
 def batch(log):
     batch = ManualBatch(log)
-    assert batch.commit() and batch.settle()
+    assert batch.accept() and batch.commit() and batch.settle()
     return batch
 
 
@@ -69,6 +69,7 @@ def test_proof_needs_the_signature_of_the_named_node_on_this_network(log, batch)
         log.assert_rejected(replace(proof, **fields))
 
 
+@pytest.mark.parametrize("log", [1, 2], indirect=True)  # An `EvictProven` holds its settlement.
 def test_proof_must_cite_a_settlement(log, batch):
     proof = build_proof(log, batch, output_root=WRONG_ROOT)
     for position in (0, proof.settle_position - 1, 2**40):

@@ -1,6 +1,7 @@
 from msgspec.structs import replace
 
 from tests.support.batches import ManualBatch
+from tests.support.entries import build_pruning_fields
 
 
 def sign_change(log, **fields):
@@ -29,8 +30,10 @@ def test_shares_that_cannot_sign_for_the_beacon_key_are_rejected(log):
 def test_pruning_covers_only_past_rounds_without_pending_requests(log):
     batch = ManualBatch(log)
     assert batch.accept() and batch.commit()
-    log.assert_rejected(sign_change(log, pruned_round=batch.draw_round))
+    earlier, draw = map(log.ledger.get_header, (batch.draw_round - 1, batch.draw_round))
+    log.assert_rejected(sign_change(log, **build_pruning_fields(draw)))
     assert batch.settle()
-    log.assert_rejected(sign_change(log, pruned_round=log.ledger.header.round + 1))
-    assert log.change_policy(pruned_round=batch.draw_round)
-    log.assert_rejected(sign_change(log, sequence=2, pruned_round=batch.draw_round - 1))
+    future = replace(log.ledger.header, round=log.ledger.header.round + 1)
+    log.assert_rejected(sign_change(log, **build_pruning_fields(future)))
+    assert log.change_policy(**build_pruning_fields(draw))
+    log.assert_rejected(sign_change(log, sequence=2, **build_pruning_fields(earlier)))

@@ -26,6 +26,7 @@ def test_repeated_key_in_one_batch_gets_one_outcome(log):
     assert log.ledger.counters.certified_count == 2
 
 
+@pytest.mark.parametrize("log", [1, 2], indirect=True)  # Version 4 has a settled leaf instead.
 def test_settlement_is_covered_by_the_outcomes_root(log):
     batch = ManualBatch(log)
     assert batch.accept() and batch.commit() and batch.settle()

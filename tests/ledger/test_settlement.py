@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.support.batches import PAYLOAD, ManualBatch
+from tests.support.batches import ManualBatch
 from tests.support.fakes import FAKE_MANIFEST, use_fake_curve
 from tests.support.signed_log import create_log
 from venire.ledger.ledger import MAX_ROUND_TOKENS
@@ -49,19 +49,21 @@ def alter_evidence(settle, field_name, index, value):
 )
 def test_altered_evidence_of_any_segment_is_rejected(log, batch, field_name, value):
     settle = batch.build_settle()
-    for segment_index in range(SEGMENT_COUNT):
-        log.assert_rejected(alter_evidence(settle, field_name, segment_index, value), PAYLOAD)
-    assert log.append_entry(settle, PAYLOAD)
+    for index in range(min(len(getattr(settle.evidence, field_name)), SEGMENT_COUNT)):
+        log.assert_rejected(alter_evidence(settle, field_name, index, value), batch.payload)
+    assert log.append_entry(settle, batch.payload)
 
 
 @pytest.mark.parametrize("field_name", ["request_keys", "input_commitments"])
 def test_leaves_must_rebuild_root_0(log, batch, field_name):
     settle = batch.build_settle()
-    log.assert_rejected(replace(settle, **{field_name: getattr(settle, field_name)[::-1]}), PAYLOAD)
+    log.assert_rejected(
+        replace(settle, **{field_name: getattr(settle, field_name)[::-1]}), batch.payload
+    )
 
 
 def test_valid_votes_without_quorum_are_rejected(log, batch):
-    log.assert_rejected(batch.build_settle(ranks=[0, 1]), PAYLOAD)
+    log.assert_rejected(batch.build_settle(ranks=[0, 1]), batch.payload)
 
 
 def test_every_skip_raises_the_quorum():
@@ -72,7 +74,7 @@ def test_every_skip_raises_the_quorum():
         rule = log.ledger.header.get_quorum_rule()
         quorum_size = rule.compute_quorum_size(5)
         assert quorum_size > rule.compute_quorum_size(0) + 1
-        log.assert_rejected(batch.build_settle(ranks=range(5, 4 + quorum_size)), PAYLOAD)
+        log.assert_rejected(batch.build_settle(ranks=range(5, 4 + quorum_size)), batch.payload)
         assert batch.settle(ranks=range(5, 5 + quorum_size))
 
 
@@ -80,7 +82,7 @@ def test_gateway_cannot_choose_the_randomness(log, batch):
     log.cut_round()
     for round_number in (batch.draw_round - 1, batch.draw_round + 1):
         randomness = log.ledger.tables.signatures[round_number]
-        log.assert_rejected(batch.build_settle(randomness=randomness), PAYLOAD)
+        log.assert_rejected(batch.build_settle(randomness=randomness), batch.payload)
 
 
 def test_open_commit_cannot_be_drawn_again(log, batch):
@@ -89,14 +91,14 @@ def test_open_commit_cannot_be_drawn_again(log, batch):
 
 def test_settle_cannot_be_replayed_even_after_a_new_commit(log, batch):
     settle = batch.build_settle()
-    assert log.append_entry(settle, PAYLOAD)
-    log.assert_rejected(settle, PAYLOAD)
+    assert log.append_entry(settle, batch.payload)
+    log.assert_rejected(settle, batch.payload)
     for _ in range(MAX_ROUND_TOKENS):
         log.cut_round()
     assert batch.commit() and batch.draw_round > log.ledger.header.round
-    log.assert_rejected(settle, PAYLOAD)
+    log.assert_rejected(settle, batch.payload)
     log.advance_time(10)
-    log.assert_rejected(settle, PAYLOAD)
+    log.assert_rejected(settle, batch.payload)
 
 
 def test_settlement_is_valid_at_the_end_of_the_window(log, batch):
@@ -106,7 +108,7 @@ def test_settlement_is_valid_at_the_end_of_the_window(log, batch):
 
 def test_commit_expires_and_is_then_deleted(log, batch):
     log.advance_time(SETTLE_WINDOW_MS + 1)
-    log.assert_rejected(batch.build_settle(), PAYLOAD)
+    log.assert_rejected(batch.build_settle(), batch.payload)
     log.advance_time(1_000)
     assert not log.ledger.tables.open_commits.rows
 
@@ -128,13 +130,13 @@ def test_settlement_of_another_input_leaves_the_bound_id_pending(log, batch, fie
 def test_unlisted_model_is_rejected(log):
     batch = ManualBatch(log, model_id=OTHER_MANIFEST.compute_model_id())
     assert batch.accept() and batch.commit()
-    log.assert_rejected(batch.build_settle(), PAYLOAD)
+    log.assert_rejected(batch.build_settle(), batch.payload)
 
 
 def test_model_that_was_retired_after_the_draw_is_rejected(log, batch):
     assert log.change_policy(models=(OTHER_MANIFEST,))
     log.advance_epoch()
-    log.assert_rejected(batch.build_settle(), PAYLOAD)
+    log.assert_rejected(batch.build_settle(), batch.payload)
 
 
 def test_committee_comes_from_the_roster_of_the_draw(log, batch):

@@ -37,13 +37,21 @@ CAUSES = {
     r"bitmaps": r"bitmap (of segment_index={index}|for segment_indices=\[{index}\])",
     r"aggregates": r"aggregate signature .* segment_indices=\[{index}\]",
 }
+# From rules version 4, the evidence has only sums of signatures, which name no segment.
+VERSION_4_CAUSES = {
+    r"outcome.header.rules_version$|\.version$": "version",
+    r"certified$": "certified|the outcome path",
+    r"workers": "worker",
+    r"bitmaps": "bitmap|aggregate signature",
+    r"aggregates": "aggregate signature",
+}
 SEGMENT_FIELDS = ("roots", "workers", "worker_signatures", "bitmaps", "aggregates")
 UNEXPECTED_VALUES = (None, True, -1, 2**53, 2**64, 0.5, "", "\ud800", "AA==", [], [[]], {})
 
 
-@pytest.fixture(scope="module")
-def network():
-    return InMemoryNetwork()
+@pytest.fixture(scope="module", params=[3, 4], ids="rules_{}".format)
+def network(request):
+    return InMemoryNetwork(rules_version=request.param)
 
 
 @pytest.fixture(scope="module")
@@ -82,16 +90,18 @@ def alter_value(path, value):
     return base64.b64encode(data[:-1] + bytes([data[-1] ^ 1])).decode()
 
 
-@pytest.mark.parametrize(("kind", "min_field_count"), [("answer", 100), ("refusal", 23)])
+@pytest.mark.parametrize(("kind", "min_field_count"), [("answer", 95), ("refusal", 23)])
 def test_each_altered_field_is_rejected_with_its_cause(
     replies, verify_document, kind, min_field_count
 ):
     document = convert_to_json(replies[kind])
     fields = [item for item in iterate_fields(document) if isinstance(item[1], int | str)]
     assert len(fields) >= min_field_count
+    causes = [*VERSION_4_CAUSES.items()] * (replies[kind].certificate.version >= 4)
+    causes += CAUSES.items()
     for path, value in fields:
         name = ".".join(map(str, path))
-        cause = next(cause for pattern, cause in CAUSES.items() if re.search(pattern, name))
+        cause = next(cause for pattern, cause in causes if re.search(pattern, name))
         with pytest.raises(VerificationError, match=cause.format(index=path[-1])):
             verify_document(replace_field(document, path, alter_value(path, value)))
 
@@ -115,6 +125,22 @@ def test_rearranged_segments_are_rejected(network, replies, verify_document, com
     evidence.update({name: combine(evidence[name], other[name]) for name in SEGMENT_FIELDS})
     with pytest.raises(VerificationError, match=cause):
         verify_document(document)
+
+
+@pytest.mark.parametrize("network", [4], indirect=True)
+def test_exchanged_signatures_are_rejected(replies, verify_document):
+    """Before version 4, two aggregates could be exchanged, because only their sum is checked."""
+    document = convert_to_json(replies["answer"])
+    evidence = document["certificate"]["evidence"]
+    [worker_sum], [vote_sum] = evidence["worker_signatures"], evidence["aggregates"]
+    infinity = base64.b64encode(b"\xc0" + bytes(47)).decode()
+    for fields in (
+        {"worker_signatures": [vote_sum], "aggregates": [worker_sum]},
+        {"aggregates": [vote_sum, *[infinity] * 5]},
+        {"aggregates": [*[infinity] * 5, vote_sum]},
+    ):
+        with pytest.raises(VerificationError):
+            verify_document(replace_field(document, ("certificate", "evidence"), evidence | fields))
 
 
 def test_output_of_another_request_in_the_batch_is_rejected(network, verify_document):

@@ -8,6 +8,7 @@ from tests.simulation import environment
 from tests.simulation.checks import check_agreement, check_answers, check_termination
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import LOG_NAME, DiskStore
+from tests.support.entries import build_pruning_fields
 from venire.ledger.ledger import Ledger
 from venire.protocol import bls
 from venire.protocol.entries import Sync, encode_record
@@ -227,7 +228,7 @@ def test_two_corrupt_signers_neither_stop_nor_change_the_beacon(cluster, clients
 def test_empty_gateway_catches_up_after_pruning_and_keeps_bindings(cluster, clients):
     cluster.loop.run_for(0.5)
     request_id, policy = clients.history[-1].request_id, cluster.keys.genesis.policy
-    change = replace(policy, sequence=1, pruned_round=cluster.read_header().round)
+    change = replace(policy, sequence=1, **build_pruning_fields(cluster.read_header()))
     cluster.log.append_record(encode_record(cluster.keys.sign_policy(change)))
     cluster.loop.run_for(5)
     for machine in cluster.list_machines("gateway", "signer"):
@@ -252,7 +253,7 @@ def test_gateway_with_an_old_disk_serves_no_pruned_request_while_it_is_isolated(
     machine, request_id = cluster.machines["gateway-0"], clients.history[-1].request_id
     machine.process.crash()
     change = replace(
-        cluster.keys.genesis.policy, sequence=1, pruned_round=cluster.read_header().round
+        cluster.keys.genesis.policy, sequence=1, **build_pruning_fields(cluster.read_header())
     )
     cluster.log.append_record(encode_record(cluster.keys.sign_policy(change)))
     links = [(name, machine.name) for name in (*cluster.machines, LOG_NAME) if name != machine.name]

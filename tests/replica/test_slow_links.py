@@ -3,12 +3,14 @@
 from msgspec.structs import replace
 
 from tests.replica.test_catch_up import restart_without_disk
-from venire.protocol.entries import Accept, Sync, encode_record, hash_payload
+from tests.support.entries import build_binding
+from venire.protocol.entries import Sync, encode_record
+from venire.protocol.payloads import ItemizedPayload
 from venire.replica import catch_up
 from venire.replica.messages import Transfer
 
 CHUNK_SIZE_BYTES = 4096
-PAYLOAD = bytes(32 * 1024)
+PAYLOAD = ItemizedPayload(b"", [bytes(32 * 1024)]).encode()
 
 
 def limit_peer_rates(loop, name, *, bytes_per_second):
@@ -32,13 +34,14 @@ def limit_peer_rates(loop, name, *, bytes_per_second):
 
 def append_large_rounds(cluster, round_count, *, deadline_ms=0):
     for index in range(round_count):
-        entry = Accept(
+        entry = build_binding(
+            cluster.read_header(),
+            PAYLOAD,
             gateway="gateway-1",
             model_id=cluster.keys.model_id,
             request_keys=(index.to_bytes(32),),
             input_commitments=(bytes(32),),
             deadlines_ms=(deadline_ms,),
-            payload_hash=hash_payload(PAYLOAD),
         )
         cluster.log.append_record(encode_record(entry, PAYLOAD))
         cluster.log.append_record(encode_record(Sync(bytes(32))))

@@ -121,11 +121,11 @@ def test_omitted_payload_is_a_gap_until_the_authentic_one_arrives(log):
     for payload, expected_gap in (
         (b"", last.header.round),
         (b"x", last.header.round),
-        (PAYLOAD, None),
+        (accept.payload, None),
     ):
         ledger.erasures.fill_gap(accept.position, payload)
         assert ledger.tables.payload_gaps.get(accept.position) == expected_gap
-    assert ledger.tables.payloads[accept.position] == PAYLOAD
+    assert ledger.tables.payloads[accept.position] == accept.payload
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -56,7 +56,10 @@ def test_announced_settlement_is_verified_once_and_before_the_log_delivers_it(
 
 def test_announcement_does_not_decide_the_verdict_on_another_entry(cluster, clients):
     def spoil_evidence(source, destination, message):
-        entry, aggregates = message.entry, (bls.sign_message(1, b""),) * 6
+        entry, aggregates = (
+            message.entry,
+            (bls.sign_message(1, b""),) * len(message.entry.evidence.aggregates),
+        )
         return [
             Announcement(replace(entry, evidence=replace(entry.evidence, aggregates=aggregates)))
         ]

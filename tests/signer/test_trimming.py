@@ -46,6 +46,7 @@ def test_log_is_trimmed_later_while_a_minority_of_each_role_is_down(cluster, mon
     assert cluster.loop.run_until(lambda: cluster.log.trimmed_position > position, timeout_s=60)
 
 
+@pytest.mark.parametrize("cluster", [3], indirect=True)
 @pytest.mark.parametrize("has_stored_gap", [False, True])
 def test_accept_with_an_empty_payload_is_trimmed(cluster, monkeypatch, has_stored_gap):
     monkeypatch.setattr("venire.signer.trimming._TRIM_INTERVAL_S", 2.0)

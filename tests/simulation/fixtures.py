@@ -4,12 +4,16 @@ import pytest
 
 from tests.simulation.clients import Clients
 from tests.simulation.cluster import SimulatedCluster
+from venire.protocol.limits import RULES_VERSION
 
 
 @pytest.fixture
-def cluster():
-    """The test fails if production code raises an exception that the test does not consume."""
-    with SimulatedCluster() as cluster:
+def cluster(request):
+    """The test fails if production code raises an exception that the test does not consume.
+
+    An indirect parameter selects the rules version.
+    """
+    with SimulatedCluster(rules_version=getattr(request, "param", RULES_VERSION)) as cluster:
         for _ in range(10):
             cluster.add_node()
         cluster.loop.run_for(0)

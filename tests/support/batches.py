@@ -2,13 +2,12 @@
 
 from itertools import islice
 
+from tests.support.entries import prove_eviction
 from tests.support.network import TENANT_ID
-from venire.ledger.schema import Outcome
 from venire.protocol import bls
-from venire.protocol.certificate import Inclusion
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.eligibility import EligibleSet
-from venire.protocol.entries import Accept, Bind, Certify, Evict, EvictProven, Settle, hash_payload
+from venire.protocol.entries import Accept, Bind, Certify, Evict, Settle, hash_payload
 from venire.protocol.evidence import (
     Draw,
     Evidence,
@@ -151,19 +150,7 @@ class ManualBatch:
             "draw": draw,
             "signature": self._sign_execution(public_key, execution, draw),
         }
-        ledger = self._log.ledger
-        states = [state for state in self.get_states() if isinstance(state, Outcome)]
-        state = next((item for item in states if item.settle_position == settle_position), None)
-        if not (self._is_version_4 and state):
-            return Evict(**fields)
-        path = ledger.get_outcome_tree(state.round).get_path(state.outcome_index)
-        signature = ledger.tables.signatures[state.round]
-        return EvictProven(
-            **fields,
-            evidence=ledger.tables.entries[settle_position].entry.evidence,
-            certified=ledger.outcomes.read_certified_bitmap(state.round, settle_position),
-            outcome=Inclusion(ledger.get_header(state.round), signature, state.outcome_index, path),
-        )
+        return prove_eviction(self._log.ledger, Evict(**fields))
 
     def _collect_signatures(self, signatures):
         return (bls.sum_signatures(signatures),) if self._is_version_4 else tuple(signatures)

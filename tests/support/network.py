@@ -12,6 +12,7 @@ from random import Random
 
 import msgspec
 
+from tests.support.entries import prove_eviction
 from tests.support.keyrings import VersionedKeyring
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
@@ -28,6 +29,7 @@ from venire.gateway.frontend.replies import build_reply
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task, sign_result
 from venire.protocol.certificate import Reply
+from venire.protocol.entries import Evict
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 from venire.protocol.requests import compute_input_commitment, compute_request_key
@@ -246,5 +248,7 @@ class InMemoryNetwork:
                 self.pending_effects += self.executor.handle_job_result(
                     effect.job_id, result, now_ms=self.now_ms
                 )
+            case effects.AppendEntry(entry=Evict() as entry):
+                self.log.append_entry(prove_eviction(self.ledger, entry))
             case effects.AppendEntry():
                 self.log.append_entry(effect.entry, effect.payload)
