@@ -140,13 +140,15 @@ def measure_workload(cluster, workload, duration_s, text_size_bytes):
 @click.option("--text-size", "text_size_bytes", default=377, show_default=True)
 @click.option("--gateways", "gateway_count", default=3, show_default=True)
 @click.option("--light-gateways", "light_gateway_count", type=int)
+@click.option("--nodes", "node_count", default=10, show_default=True)
+@click.option("--rules-version", type=int)
 @click.option("--https/--http", "is_https", default=True)
-def main(workloads, duration_s, text_size_bytes, is_https, **options):
+def main(workloads, duration_s, text_size_bytes, node_count, is_https, **options):
     """Print results per second, and CPU microseconds per result summed over the gateways."""
     options = {name: value for name, value in options.items() if value is not None}
     with TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(directory))
-        cluster.create(10, **options, **({"is_https": True} if is_https else {}))
+        cluster.create(node_count, **options, **({"is_https": True} if is_https else {}))
         try:
             cluster.up()
             columns = ("certified/s", "429/s", "total/s", "main µs", "frontend µs")

@@ -30,21 +30,22 @@ def test_burst_shares_batches_of_bounded_size(create_network):
 
 
 @pytest.mark.parametrize(
-    ("rules_version", "is_bulk", "expected_size"),
-    [(3, True, 256), (4, False, 256), (4, True, 1024)],
+    ("rules_version", "is_bulk", "text_size", "expected_size"),
+    [(3, True, 8, 256), (4, False, 8, 256), (4, True, 8, 1024), (4, True, 16_000, 98)],
 )
 def test_only_bulk_items_of_rules_version_4_have_larger_batches(
-    create_network, rules_version, is_bulk, expected_size
+    create_network, rules_version, is_bulk, text_size, expected_size
 ):
     network = create_network(rules_version=rules_version)
     network.executor.scheduler.window.size_ms = 1000.0
-    requests = [network.create_request(str(index), str(index)) for index in range(1100)]
-    for request in requests:
+    request_ids = list(map(str, range(expected_size + 100)))
+    for request_id in request_ids:
+        request = network.create_request(request_id.ljust(text_size), request_id)
         request.is_bulk = is_bulk
         network.bind_requests([request])
         network.executor.scheduler.add_request(request, network.now_ms)
     network.run_until_idle()
-    network.assert_certified([network.get_reply(str(index)) for index in range(1100)])
+    network.assert_certified(list(map(network.get_reply, request_ids)))
     assert max(item.request_count for item in network.list_effects(BatchReport)) == expected_size
 
 

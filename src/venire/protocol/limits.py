@@ -35,7 +35,7 @@ MAX_INPUT_SIZE_BYTES: Final = 4 + MAX_QUERY_SIZE_BYTES + MAX_TEXT_SIZE_BYTES
 MAX_BATCH_SIZE: Final = 256
 # Requests per task and per `Certify` entry. Several `Bind` entries then precede it.
 MAX_CERTIFIED_BATCH_SIZE: Final = 1024
-# Text per task and per `Accept` entry: the size of MAX_BATCH_SIZE activations.
+# Text per `Accept` entry and per interactive batch: the size of MAX_BATCH_SIZE activations.
 MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024
 # Outputs per `Settle` entry, which is one record of the log. The spans of any one text fit.
 MAX_BATCH_RESULT_SIZE_BYTES: Final = 768 * 1024

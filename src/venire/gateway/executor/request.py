@@ -57,18 +57,20 @@ class Request:
         size_bytes = text_size + (SEGMENT_COUNT - 1) * manifest.estimate_activation_size(text_size)
         self.segment_macs = manifest.estimate_input_macs(self.text)
         self.reference_ms = self.segment_macs / REFERENCE_MACS_PER_MS
-        # A larger batch costs less for each request, but takes too long for an interactive one.
-        is_large = self.is_bulk and rules_version >= 4
-        self.batch_share = max(
-            1 / ((MAX_CERTIFIED_BATCH_SIZE if is_large else MAX_BATCH_SIZE) + 0.5),
-            text_size / MAX_BATCH_TEXT_SIZE_BYTES,
+        output_share = max(
             compute_max_output_size(manifest, text_size) / MAX_TASK_DATA_SIZE_BYTES,
             manifest.compute_max_result_size(text_size) / MAX_BATCH_RESULT_SIZE_BYTES,
         )
+        text_share = text_size / MAX_BATCH_TEXT_SIZE_BYTES
+        self.batch_share = max(1 / (MAX_BATCH_SIZE + 0.5), text_share, output_share)
         self.cost_ms = max(
             slowdown * self.reference_ms + size_bytes / SEGMENT_COUNT / _BYTES_PER_MS,
-            max(self.batch_share, 1 / (MAX_BATCH_SIZE + 0.5)) * FULL_BATCH_COST_MS,
+            self.batch_share * FULL_BATCH_COST_MS,
         )
+        # A batch of several `Bind` entries costs less per request, but takes longer.
+        if self.is_bulk and rules_version >= 4:
+            text_share *= MAX_BATCH_SIZE / MAX_CERTIFIED_BATCH_SIZE
+            self.batch_share = max(1 / (MAX_CERTIFIED_BATCH_SIZE + 0.5), text_share, output_share)
 
 
 def compute_max_output_size(manifest: ModelManifest, text_size_bytes: int) -> int:
