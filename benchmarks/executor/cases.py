@@ -83,8 +83,10 @@ class Case:
     log_slowdown: float = 1.0
     log_delay_ms: float = 0.0  # The most that a slow leader adds to an append.
     commit_ms: float = 3.0  # For which a batch occupies the operator's most loaded resource.
-    stall_s: float = 0.0  # The log signs nothing for this long, from second 2.
+    fault_start_s: float = 2.0  # Of the stall and the first crash.
+    stall_s: float = 0.0  # The log signs nothing for this long.
     crash_period_s: float = 0.0  # A third of the nodes are killed for half of each period.
+    exit_ms: float = 0.0  # The CPU time after which a killed node's connections close.
     flood_share: float = 0.0  # Of each node's time, which a hostile gateway asks for.
     warm_up_s: float = 4.0
     duration_s: float = 20.0
@@ -207,6 +209,19 @@ CASES = {
     # The batches that a failover of the log holds back all draw at once.
     "mass-failure": replace(
         _PEAK, crash_period_s=20, stall_s=1.5, slowdown=1.5, warm_up_s=2, duration_s=12
+    ),
+    # Fitted to real processes, of which two gateways survive: journal/recovery.md.
+    "late-crash": replace(
+        _PEAK,
+        gateway_count=2,
+        strategy="mixed",
+        fault_start_s=6,
+        crash_period_s=30,
+        exit_ms=15,
+        stall_s=1.1,
+        slowdown=1.5,
+        warm_up_s=1,
+        duration_s=15,
     ),
     "wide-area": replace(_offer_rate(_PEAK, 3_000), is_wide_area=True, uplink_mbit_s=400),
     "wide-area-peak": replace(_PEAK, is_wide_area=True),

@@ -27,7 +27,6 @@ from venire.tenancy.keyring import Keyring
 
 _WIDE_AREA_SITES = [Site(15, 5, 0), Site(80, 15, 0.002), Site(200, 30, 0.005)]
 _COMPRESSION_RATIO = 0.76
-_FAULT_START_MS = 2_000
 _FLOOD_INTERVAL_MS = 1_000
 _ROUND_INTERVAL_MS = 200
 _TIMER_INTERVAL_MS = 3
@@ -39,6 +38,7 @@ class ModeledNetwork:
         self.clock, self.random = Clock(), Random(case.seed)
         self.start_ms = 1000 * case.warm_up_s
         self.end_ms = self.start_ms + 1000 * case.duration_s
+        self._fault_time_ms = self.start_ms + 1000 * case.fault_start_s
         self.uplink = Link(case.uplink_mbit_s)
         self.counts = Counter()
         self._commit_time_ms = 0.0
@@ -70,7 +70,7 @@ class ModeledNetwork:
         if case.paused_share:
             self._pause_node(nodes)
         if case.crash_period_s:
-            self.clock.call_later(self.start_ms + _FAULT_START_MS, self._crash_nodes, nodes)
+            self.clock.call_later(self._fault_time_ms, self._crash_nodes, nodes)
         if case.flood_share:
             self.clock.call_later(self.start_ms, self._flood_nodes, Gateway("hostile", None, None))
         self._exchange_reports()
@@ -138,7 +138,8 @@ class ModeledNetwork:
     def _crash_nodes(self, nodes):
         period_ms = 1000 * self.case.crash_period_s
         for node in self.random.sample(nodes, len(nodes) // 3):
-            self._set_killed(node, True)
+            node.is_killed = True
+            node.machine.run_job(self.case.exit_ms, self._set_killed, node, True)
             self.clock.call_later(period_ms / 2, self._set_killed, node, False)
         self.clock.call_later(period_ms, self._crash_nodes, nodes)
 
@@ -253,7 +254,7 @@ class ModeledNetwork:
 
     def _measure_stall_ms(self):
         """Return for how much longer the log is stalled."""
-        elapsed_ms = self.clock.now_ms - self.start_ms - _FAULT_START_MS
+        elapsed_ms = self.clock.now_ms - self._fault_time_ms
         return max(1000 * self.case.stall_s - elapsed_ms, 0) if elapsed_ms >= 0 else 0
 
     def _sign_round(self, gateway, entry):

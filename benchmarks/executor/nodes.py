@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from benchmarks.executor.cases import CLAUSE_SIZE_BYTES
 from venire.cluster.dishonest.statements import compute_feigned_time_ms
+from venire.cluster.dishonest.strategies import LATE_REPLY_TIME_MS
+from venire.gateway.executor.failure_detector import VOTES_PER_PENALTY
 from venire.node.backlog import Backlog
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.messages import (
@@ -185,5 +187,8 @@ class Node:
                 backlog_ms=self.backlog.estimate_backlog_ms(),
             )
             is_delayed = self.is_dishonest and self.get_strategy() == "delay"
-            self._send_message(job.peer, reply, is_delayed * (now_ms - job.task.sent_ms + 6))
+            delay_ms = now_ms - job.task.sent_ms + 6
+            if is_delayed and self._network.random.random() < 1 / VOTES_PER_PENALTY:
+                delay_ms += LATE_REPLY_TIME_MS
+            self._send_message(job.peer, reply, is_delayed * delay_ms)
         self._start_step(self.machine.run_job)

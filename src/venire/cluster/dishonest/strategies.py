@@ -20,7 +20,7 @@ from venire.protocol.messages import CachedTask, Echo, Task
 
 # What a delayed reply leaves of its timeout, for the timer and the way back.
 _MARGIN_MS: Final = 2
-_LATE_REPLY_TIME_MS: Final = 450
+LATE_REPLY_TIME_MS: Final = 450
 _INTERMITTENT_PERIOD_MS: Final = 10_000
 _INTERMITTENT_SILENCE_MS: Final = 1_000
 _MALFORMED_SIGNATURE_PERIOD: Final = 8
@@ -86,7 +86,7 @@ class Delay(Strategy):
         delay_ms = timeout_ms - session.round_trip_ms - elapsed_ms - _MARGIN_MS
         if self._required_vote_counts[session.gateway_name] == 0:
             self._required_vote_counts[session.gateway_name] = VOTES_PER_PENALTY
-            delay_ms += _LATE_REPLY_TIME_MS
+            delay_ms += LATE_REPLY_TIME_MS
         elif task.draw is not None:
             self._required_vote_counts[session.gateway_name] -= 1
         asyncio.get_running_loop().call_later(delay_ms / 1000, session.send_message, reply)
