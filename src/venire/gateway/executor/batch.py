@@ -43,6 +43,9 @@ from venire.tenancy.keyring import Keyring
 # The wait for a round or a signature job, which exceeds a failover of the log.
 _LOG_TIMEOUT_MS: Final = 5_000
 _TIMERS_PER_TASK: Final = 16
+# A commit is abandoned once this share of the roster has disconnected, which would more than double
+# its committees. The dishonest fifth cannot cause that.
+_MAX_LOST_SHARE: Final = 1 / 4
 
 
 class GatewayIdentity(NamedTuple):
@@ -61,6 +64,7 @@ class _Commit:
     worker_signatures: tuple[bytes, ...]
     excluded: bytes
     commit_time_ms: float
+    offline_share: float
     are_claims_verified: bool = False  # Also true if `skipped_job` is set.
     skipped_job: effects.RunJob | None = None
     randomness: bytes = b""
@@ -150,6 +154,11 @@ class Batch:
         return self._commit.commitment if self._commit else None
 
     def is_needed(self) -> bool:
+        """After a mass failure, the requests are better served by a new, merged batch."""
+        if (commit := self._commit) and commit.settle_time_ms is None:
+            lost_share = self._detector.compute_offline_share() - commit.offline_share
+            if lost_share > _MAX_LOST_SHARE:
+                return False
         return any(request.is_active for request in self.requests)
 
     def is_allowed(self, epoch: Epoch) -> bool:
@@ -523,6 +532,7 @@ class Batch:
             worker_signatures=signatures,
             excluded=excluded,
             commit_time_ms=now_ms,
+            offline_share=self._detector.compute_offline_share(),
         )
         self._commit_count += 1
         self._progress_time_ms = now_ms

@@ -127,6 +127,7 @@ class Check:
         self._initial_count = 0
         # No member times out before this time, unless the two limits fall below these.
         self._scan_time_ms = self._scan_service_ms = self._scan_finish_ms = 0.0
+        self._disconnection_count = detector.disconnection_count
         self._needs_members = True
         self._quorum_signers: list[NodeRecord] | None = None
         self.grace_end_ms = 0.0
@@ -285,6 +286,7 @@ class Check:
         if not self._awaited:
             return
         if self._quorum_signers is None:
+            self._replace_offline_members()
             self._hedge_stragglers(cutoff_ms)
         service_ms, finish_ms = self._estimate_service_ms(), self._compute_max_finish_ms()
         # Between two timeouts, the limits mostly fall by little.
@@ -357,6 +359,14 @@ class Check:
             round_trip_ms=self._detector.get_round_trip_ms(node),
             round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
         )
+
+    def _replace_offline_members(self) -> None:
+        """They stay awaited, so that a reconnection evades no penalty."""
+        if self._disconnection_count != self._detector.disconnection_count:
+            self._disconnection_count = self._detector.disconnection_count
+            nodes = {node for node in self._awaited if node.state is NodeState.OFFLINE}
+            self._needs_members |= not nodes <= self._unreliable
+            self._unreliable |= nodes
 
     def _hedge_stragglers(self, cutoff_ms: float) -> None:
         """Stop counting on the members that are missing once the other votes have ceased.

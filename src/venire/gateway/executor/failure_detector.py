@@ -143,6 +143,7 @@ class FailureDetector:
         self.failure_rate = 0.0
         # Rises while over 1 in _VOTES_PER_READMISSION first messages arrives late, as in Lifeguard.
         self.timeout_factor = 1.0
+        self.disconnection_count = 0  # Since the start.
         self.loads = NodeLoads(epoch)
         # The upper quartile over the connected nodes, which the dishonest ones cannot raise.
         self.round_trip_ms = 0.0
@@ -202,6 +203,9 @@ class FailureDetector:
     def count_reported_nodes(self, model_id: bytes) -> int:
         """Return how many members only the other gateways' reports exclude."""
         return self._reported_bits.get(model_id, 0).bit_count()
+
+    def compute_offline_share(self) -> float:
+        return len(self._members[NodeState.OFFLINE]) / max(len(self._roster), 1)
 
     def count_members_by_state(self) -> dict[str, int]:
         return {state.value: len(records) for state, records in self._members.items()}
@@ -270,6 +274,7 @@ class FailureDetector:
         if record := self._records.get(public_key):
             record.connection = replace(record.connection, model_ids=())
             self.loads.set_stated_speeds(public_key, {})
+            self.disconnection_count += 1
             self._update_state(record)
 
     def record_message(self, record: NodeRecord, now_ms: float, *, is_ping_reply: bool) -> None:

@@ -196,7 +196,8 @@ class Pipeline:
     def expire_workers(self, *, cutoff_ms: float, now_ms: float) -> None:
         """Stop awaiting the workers that had timed out at `cutoff_ms`."""
         for key, item in list(self._awaited.items()):
-            if item.start_time_ms + item.timeout_ms <= cutoff_ms:
+            is_offline = item.worker.state is NodeState.OFFLINE
+            if is_offline or item.start_time_ms + item.timeout_ms <= cutoff_ms:
                 del self._awaited[key]
                 # A worker's timeout comes from other batches, so its lateness earns no penalty.
                 self._detector.record_timeout(
