@@ -117,3 +117,23 @@ def test_tasks_of_a_batch_that_nobody_needs_are_cancelled(network):
     assert {(effect.task_id, key) for effect in effects for key in effect.public_keys} == tasks
     detector = network.executor.detector
     assert {detector.get_record(key).penalty for _, key in tasks} == {0}
+
+
+@pytest.mark.parametrize(("vote_ms", "is_excluded"), [(2 * TASK_MS, False), (4 * TASK_MS, True)])
+def test_kept_promise_far_behind_the_draw_excludes_for_a_while(network, vote_ms, is_excluded):
+    def is_left_out():
+        detector = network.executor.detector
+        bitmap = detector.choose_excluded(
+            network.keys.model_id, reference_ms=1.0, median_ms=TASK_MS, now_ms=network.now_ms
+        )
+        index = network.ledger.membership.epoch.indices[record.public_key]
+        return bool(int.from_bytes(bitmap, "little") >> index & 1)
+
+    record, _ = run_batch(
+        network, lambda *item: acknowledge_task(network, *item, vote_ms) or vote_ms
+    )
+    # A later statement of an empty backlog does not end the exclusion.
+    network.send_reply(record.public_key, Decline(0))
+    assert (is_left_out(), record.penalty) == (is_excluded, 0)
+    network.run_for(7_000)
+    assert not is_left_out()

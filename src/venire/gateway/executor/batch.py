@@ -155,11 +155,7 @@ class Batch:
 
     def is_needed(self) -> bool:
         """After a mass failure, the requests are better served by a new, merged batch."""
-        if (commit := self._commit) and commit.settle_time_ms is None:
-            lost_share = self._detector.compute_offline_share() - commit.offline_share
-            if lost_share > _MAX_LOST_SHARE:
-                return False
-        return any(request.is_active for request in self.requests)
+        return not self._has_lost_members() and any(request.is_active for request in self.requests)
 
     def is_allowed(self, epoch: Epoch) -> bool:
         """Return whether the policy of `epoch` has the model, with this batch's span."""
@@ -223,7 +219,7 @@ class Batch:
         if self.is_closed:
             return []
         if commit and commit.checks:
-            if self._have_tasks_expired(commit, now_ms):
+            if self._have_tasks_expired(commit, now_ms) or self._has_lost_members():
                 return []
             return [effect for check in commit.checks for effect in check.extend_committee(now_ms)]
         claims, tasks = self._pipeline.advance(now_ms)
@@ -471,6 +467,11 @@ class Batch:
                 cost_ms=self.plan.task_ms, duration_ms=check_ms if median_ms is None else median_ms
             )
             self._record_time("check", check_ms)
+
+    def _has_lost_members(self) -> bool:
+        if (commit := self._commit) is None or commit.settle_time_ms is not None:
+            return False
+        return self._detector.compute_offline_share() - commit.offline_share > _MAX_LOST_SHARE
 
     def _have_tasks_expired(self, commit: _Commit, now_ms: float) -> bool:
         """An extension would then double the load on a pool or an uplink that is far behind."""

@@ -178,6 +178,10 @@ class Check:
         self._tails.setdefault(now_ms, tail).task_count += len(nodes)
         if not self._initial_count:
             self._initial_count = len(nodes)
+            # A check that needs an extension is late already, and should need no second one.
+            self._extension_probability = min(
+                self._extension_probability, _MIN_EXTENSION_PROBABILITY
+            )
             self._times.response.task_count += len(nodes)
             self._times.finish.task_count += len(nodes)
         self._silent_count += len(nodes)
@@ -243,10 +247,13 @@ class Check:
                 duration_ms = max(
                     duration_ms, promise.duration_ms + now_ms - promise.finish_time_ms
                 )
+                self._record_promise(node, now_ms, now_ms)
             else:
                 self._record_response(node, now_ms, finish_ms=0.0, is_late=not was_awaited)
             self._record_duration(node, duration_ms)
-            self._tails[send_time_ms].add_sample(self._compute_service_time_ms(node, now_ms))
+            # A member that has been replaced must not delay the replacement of the next one.
+            if was_awaited and node not in self._unreliable:
+                self._tails[send_time_ms].add_sample(self._compute_service_time_ms(node, now_ms))
             if not was_awaited:
                 self._late_voters.add(node)
         if was_awaited and roots == self._claimed_roots:
@@ -312,6 +319,7 @@ class Check:
                 self._record_miss(node, needs_redundancy=bool(promise) or timeout_ms > median_ms)
             if promise:
                 self._record_duration(node, now_ms - send_time_ms)
+                self._record_promise(node, max(promise.expected_time_ms, now_ms), now_ms)
             if promise and promise.end_time_ms > start_ms:
                 # It is slow, and has kept its word so far.
                 end_ms = min(promise.end_time_ms, send_time_ms + self.task.ttl_ms)
@@ -381,6 +389,9 @@ class Check:
             end_ms = min(tail.estimate_end_ms(), max_end_ms) + margin_ms
             if send_time_ms + end_ms <= cutoff_ms:
                 ends_ms[send_time_ms] = end_ms
+        # The queues have drained, so an extension is far quicker than the slowest vote was.
+        task_ms = max(self._task_ms, self._times.finish.get_min_ms())
+        extension_ms = latency.MAX_SLOWDOWN * task_ms + margin_ms
         for node, send_time_ms in self._awaited.items() if ends_ms else ():
             if send_time_ms not in ends_ms or node in self._unreliable:
                 continue
@@ -388,7 +399,8 @@ class Check:
                 continue
             end_ms, promise = ends_ms[send_time_ms], self._promises.get(node)
             # An extension would hardly beat a vote that is about due.
-            is_due = promise and abs(promise.expected_time_ms - cutoff_ms - end_ms / 2) <= end_ms
+            due_ms = min(end_ms, extension_ms)
+            is_due = promise and abs(promise.expected_time_ms - cutoff_ms - due_ms / 2) <= due_ms
             if (
                 not is_due
                 and send_time_ms + self._compute_timeout_ms(node, end_ms / 2) <= cutoff_ms
@@ -418,6 +430,16 @@ class Check:
             duration_ms=duration_ms,
             reference_ms=self._reference_ms,
         )
+
+    def _record_promise(self, node: NodeRecord, vote_time_ms: float, now_ms: float) -> None:
+        median_ms = self._times.finish.median_ms
+        if median_ms is not None and self._detector.loads.record_promise(
+            node.public_key,
+            finish_ms=self._compute_service_time_ms(node, vote_time_ms),
+            median_ms=median_ms,
+            now_ms=now_ms,
+        ):
+            self._detector.record_miss(node)
 
     def _record_decline(
         self, node: NodeRecord, reply: TaskReply, elapsed_ms: float, now_ms: float

@@ -346,6 +346,7 @@ class FailureDetector:
 
     def record_decline(self, record: NodeRecord, now_ms: float) -> None:
         """The node declined or skipped a task, or sent an unusable reply."""
+        self.record_miss(record)  # Unlike silence, this is no pause, so it counts twice.
         if not record.release_time_ms:
             self._raise_penalty(record, 1.0, now_ms)
             self._update_state(record)

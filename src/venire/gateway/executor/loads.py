@@ -25,6 +25,9 @@ _MAX_FINISH_RATIO: Final = 2
 _HALF_LIFE_MS: Final = 30_000
 # A longer backlog is cut to this, so that no statement excludes a member for long.
 _MAX_BACKLOG_MS: Final = MAX_SLOWDOWN * MIN_TTL_MS
+# A member that keeps a late promise counts as backlogged for this multiple of its lateness. So a
+# feigned queue delays about one task in this many, and needs no penalty.
+_LATENESS_FACTOR: Final = 100
 # The size of a balanced set is a multiple of this, so that every verifier can cache its quorums.
 _SET_SIZE_STEP: Final = 16
 _REPORT_ENTRY: Final = np.dtype([("index", "<u4"), ("backlog_ms", "<u2")])
@@ -52,6 +55,8 @@ class NodeLoads:
     def __init__(self, epoch: Epoch) -> None:
         self._epoch = epoch
         self._idle_times_ms: NDArray[np.float64] = np.empty(0)
+        # The earliest idle times that later statements can set.
+        self._min_idle_times_ms: NDArray[np.float64] = np.empty(0)
         # The time to each member's first message, as a share of the median time to a vote.
         self._response_ratios: NDArray[np.float64] = np.empty(0)
         self._speeds: dict[bytes, _Speeds] = {}
@@ -59,6 +64,7 @@ class NodeLoads:
         self._stated_speeds: dict[bytes, Mapping[bytes, float]] = {}
         self._unreported_indices: dict[int, None] = {}
         self._update_time_ms = 0.0
+        self._max_task_ms = 0.0  # Of the recent commits of any model, on the median node.
         self.set_epoch(epoch)
 
     def set_epoch(self, epoch: Epoch) -> None:
@@ -67,6 +73,7 @@ class NodeLoads:
             changed_keys.update(epoch.roster)
         self._epoch, size = epoch, len(epoch.keys_by_index)
         self._idle_times_ms = _resize(self._idle_times_ms, size, 0.0)
+        self._min_idle_times_ms = _resize(self._min_idle_times_ms, size, 0.0)
         self._response_ratios = _resize(self._response_ratios, size, 0.0)
         self._unreported_indices.clear()
         self._speeds = {key: self._speeds.get(key) or _Speeds() for key in epoch.manifests}
@@ -94,9 +101,24 @@ class NodeLoads:
 
     def record_backlog(self, public_key: bytes, backlog_ms: float, now_ms: float) -> None:
         if (index := self._epoch.indices.get(public_key)) is not None:
-            self._idle_times_ms[index] = now_ms + min(backlog_ms, _MAX_BACKLOG_MS)
+            idle_time_ms = now_ms + min(backlog_ms, _MAX_BACKLOG_MS)
+            self._idle_times_ms[index] = max(idle_time_ms, self._min_idle_times_ms.item(index))
             if backlog_ms and len(self._unreported_indices) < _MAX_REPORT_ENTRY_COUNT:
                 self._unreported_indices[index] = None
+
+    def record_promise(
+        self, public_key: bytes, *, finish_ms: float, median_ms: float, now_ms: float
+    ) -> bool:
+        """Return whether a vote after `finish_ms` is late in a draw whose median is `median_ms`.
+
+        A queue of a few tasks is chance. A longer one may be feigned, which no vote can disprove.
+        """
+        usual_ms = median_ms + MAX_SLOWDOWN * self._max_task_ms
+        lateness_ms = finish_ms - _MAX_FINISH_RATIO * usual_ms - ACKNOWLEDGEMENT_THRESHOLD_MS
+        if lateness_ms > 0 and (index := self._epoch.indices.get(public_key)) is not None:
+            self.record_backlog(public_key, _LATENESS_FACTOR * lateness_ms, now_ms)
+            self._min_idle_times_ms[index] = self._idle_times_ms[index]
+        return lateness_ms > 0
 
     def record_response(self, public_key: bytes, ratio: float) -> None:
         """`ratio` is the time to the member's first message, over its draw's median time to a vote.
@@ -127,6 +149,7 @@ class NodeLoads:
         decay = 0.5 ** (max(now_ms - self._update_time_ms, 0) / _HALF_LIFE_MS)
         self._update_time_ms = now_ms
         self._response_ratios *= decay
+        self._max_task_ms *= decay
         for model_id, speeds in self._speeds.items():
             np.fmin(speeds.lowest, speeds.recent, out=speeds.lowest)
             speeds.is_median_stale = True
@@ -159,6 +182,7 @@ class NodeLoads:
         cores, and the differences between them are then mostly noise.
         """
         speeds, size = self._speeds[model_id], len(self._idle_times_ms)
+        self._max_task_ms = max(self._max_task_ms, reference_ms * speeds.median)
         bits = int.from_bytes(excluded, "little")
         eligible = (self._epoch.member_bits & ~bits).to_bytes(math.ceil(size / 8), "little")
         indices = np.flatnonzero(

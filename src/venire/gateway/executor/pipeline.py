@@ -225,7 +225,8 @@ class Pipeline:
         """A node works on several spans of a batch only if the pool has no other."""
         key, pool = (stage.segment_index, stage.input_root), self._worker_pools[stage.segment_index]
         awaited_count = sum(item.stage_key == key for item in self._awaited.values())
-        count = (1 if stage.workers else 2) - awaited_count
+        # A dispute needs one more claim. After two failures, the next worker may well fail too.
+        count = (1 if stage.claims or awaited_count else 2) - awaited_count
         count = min(count, _MAX_WORKER_COUNT - len(stage.workers))
         if count <= 0:
             return []
@@ -258,7 +259,7 @@ class Pipeline:
                 start_time_ms=now_ms,
                 round_trip_count=round_trip_count,
                 timeout_ms=min(
-                    timeout_ms * latency.MAX_SLOWDOWN ** max(len(stage.workers) - 1, 0), ttl_ms
+                    timeout_ms * latency.MAX_SLOWDOWN ** (len(stage.workers) // 2), ttl_ms
                 ),
             )
         stage.workers += workers
