@@ -11,9 +11,8 @@ from venire.ledger import checkpoints
 from venire.ledger.keys import read_key_batches
 from venire.ledger.schema import HistoryStart
 from venire.protocol.entries import Sync, encode_record
-from venire.replica import catch_up
+from venire.replica import catch_up, pruning
 from venire.replica.keys import key_set
-from venire.signer import dropping
 
 MIN_SKIPPED_ROUND_COUNT = 70
 
@@ -25,7 +24,8 @@ def shorten_intervals(monkeypatch):
     monkeypatch.setattr(key_set, "_COMMIT_INTERVAL_S", 0.05)
     monkeypatch.setattr(key_set, "_SAVE_INTERVAL_S", 0.5)
     monkeypatch.setattr(catch_up, "_MIN_STAGED_SIZE_BYTES", 20_000)
-    monkeypatch.setattr(dropping, "_CHECK_INTERVAL_S", 0.5)
+    monkeypatch.setattr(pruning, "_CHECK_INTERVAL_S", 0.5)
+    monkeypatch.setattr(checkpoints, "_RETAINED_BYTES_PER_ROUND", 200)
 
 
 class Network:

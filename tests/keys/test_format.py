@@ -24,6 +24,7 @@ def test_checkpoint_of_the_committed_rows_has_the_committed_hash():
     open_positions = list(map(int.from_bytes, tables.open_accepts.list_keys()))
     state_tables = [*tables.list_large_state_tables(), *dict(tables.list_small_state_rows([]))]
     assert all(table.list_keys() for table in state_tables)
+    del tables.epochs_hash[0]  # The checkpoint computes it from the epoch records.
     checkpoints = Checkpoints(tables)
     checkpoints.finish_rounds(tables.rounds[number].header, open_positions)
     manifest = decode_page(tables.checkpoint_pages[checkpoints.rows[number].manifest_hash])

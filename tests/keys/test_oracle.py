@@ -201,7 +201,8 @@ def test_each_table_is_state_or_history():
     )
     payloads = "payloads dropped_items reseals due_reseals payload_gaps"
     local = "signed_round cursors unpublished_usage history_start tenant_chunks tenant_masks"
-    copies = "checkpoints checkpoint_pages changed_rows erased_accepts"
+    local += " erased_accepts"
+    copies = "checkpoints checkpoint_pages changed_rows retained_checkpoints retained_pages"
     assert names <= set(f"{history} {payloads} {local} {copies}".split())
 
 

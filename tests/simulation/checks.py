@@ -186,12 +186,15 @@ def _select_later_rows(rows, start):
         for run in decode_effects(effects).outcome_runs:
             if run.accept_position <= start.log_position:
                 del tables.payloads[run.settle_position], tables.dropped_items[run.settle_position]
+    del tables.cursors[b"retained-checkpoint"]
     # The state hashes in the headers cover the checkpoints.
     for table in (
         tables.outcomes,
         tables.history_start,
         tables.checkpoints,
         tables.checkpoint_pages,
+        tables.retained_checkpoints,
+        tables.retained_pages,
     ):
         for key in table.list_keys():
             del table[key]

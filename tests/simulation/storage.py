@@ -58,6 +58,12 @@ class DiskStore(MemoryStore):
     async def purge_in_thread(self):
         await self.sync_in_thread()
 
+    async def compact_in_thread(self, key_ranges):
+        pass
+
+    def estimate_row_count(self, key):
+        return 0
+
     async def move_payloads(self):
         return False
 

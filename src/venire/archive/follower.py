@@ -22,7 +22,14 @@ from venire.feed.upgrades import OLD_PEER_DETAIL, has_old_rules
 from venire.ledger.freshness import ReadingBaseline
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import CompletedRound
-from venire.ledger.schema import TENANTS_RECORD_KEY, Outcome, PendingRequest, SharedRecord
+from venire.ledger.schema import (
+    TENANTS_RECORD_KEY,
+    USAGE_CURSOR,
+    HistoryStart,
+    Outcome,
+    PendingRequest,
+    SharedRecord,
+)
 from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
 from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
@@ -44,8 +51,10 @@ from venire.replica.messages import (
 )
 from venire.replica.peers import InboundPeer
 from venire.replica.pools import VerifierPools
+from venire.replica.pruning import delete_old_rounds, select_pruned_start
 from venire.replica.recovery import RestartRequiredError
 from venire.replica.replica import Replica
+from venire.runtime import run_together, sleep_aligned
 
 logger = logging.getLogger(__name__)
 
@@ -112,19 +121,29 @@ class Follower(Replica):
         return self.is_current() and not has_old_rules(self.get_epoch().policy)
 
     def may_omit_rounds(self, policy: Policy) -> bool:
-        return True
+        """Signers may have dropped rounds because this archive holds them."""
+        return self.ledger.header.round < self._min_skipped_round_count
 
     def is_backfilling(self) -> bool:
         """Return whether this archive started from a checkpoint, and lacks the earlier rounds."""
-        return self.ledger.history_start.round > 0
+        return not self.ledger.history_start.is_replicated
 
     def require_history(self, state: PendingRequest | Outcome | None = None) -> None:
         """Raise UnavailableError while backfilling, unless `state` follows the checkpoint."""
         start_position = self.ledger.history_start.log_position
-        if start_position and (state is None or state.accept_position <= start_position):
+        if self.is_backfilling() and (state is None or state.accept_position <= start_position):
             raise UnavailableError(
                 f"this gateway is still fetching the history before log position {start_position}"
             )
+
+    async def find_pruned_keys(self, request_keys: Sequence[bytes]) -> set[bytes]:
+        """Return those of `request_keys` that were bound in rounds which pruning has deleted."""
+        start = self.ledger.history_start
+        if not (start.round and start.is_replicated and request_keys):
+            return set()
+        if self.key_set.progress.position < start.log_position:
+            raise UnavailableError("this gateway is still fetching the set of bound IDs")
+        return await self.key_set.find_bound_keys(request_keys, start.log_position)
 
     def get_epoch(self) -> Epoch:
         return self.ledger.membership.epoch
@@ -305,6 +324,22 @@ class Follower(Replica):
         self.needs_restart = True  # The command is that of the gateway, which restarts both.
 
     async def _adjust_history(self) -> None:
+        await run_together(
+            delete_old_rounds(self, self._select_start, has_outcome_index=True),
+            self._backfill_store(),
+        )
+
+    def _select_start(self) -> HistoryStart:
+        """No archive could count the usage of a deleted entry, so that must be published."""
+        tables = self.ledger.tables
+        position = tables.cursors.get(USAGE_CURSOR) or 0
+        if position > self.ledger.history_start.log_position < self.ledger.get_pruned_position():
+            if row := next(tables.unpublished_usage.scan_encoded(None), None):
+                position = min(position, int.from_bytes(row[0]) - 1)
+            return select_pruned_start(self, max_position=position)
+        return self.ledger.history_start
+
+    async def _backfill_store(self) -> None:
         def is_complete(header: Header) -> bool:
             # At the next start, a key set that is ahead of the store would be discarded.
             return (
@@ -315,10 +350,10 @@ class Follower(Replica):
         directory = self._data_directory / STORE_DIRECTORY_NAME
         if not self.is_backfilling():
             backfill.delete_backfill(directory)
-            return
-        await self.wait_until(self.is_current)
+        while not (self.is_backfilling() and self.is_current()):
+            await sleep_aligned(self._poll_interval_s)
         await backfill.backfill_store(
-            directory, self.ledger.genesis, self.peers, self.pools.general, is_complete=is_complete
+            directory, self.ledger, self.peers, self.pools.general, is_complete=is_complete
         )
         raise RestartRequiredError(
             "the backfill is complete, and its store replaces the present one"

@@ -112,6 +112,8 @@ class LedgerOperations:
         await self._follower.wait_for_barrier()
         self._require_later_rules()
         get_state = self._follower.ledger.requests.get_state
+        if await self._follower.find_pruned_keys([operation.request_key]):
+            return b"bound" if operation.keeps_bound_request else b""
         self._follower.require_history(get_state(operation.request_key))
         if get_state(operation.request_key) is None:
             has_voids = self._follower.signed_header.rules_version >= 4

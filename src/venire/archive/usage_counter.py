@@ -15,6 +15,7 @@ from venire.feed.interface import RoundUpdate
 from venire.feed.records import WITNESS_SEPARATOR, UsageRecord
 from venire.feed.upgrades import has_old_rules
 from venire.ledger.ledger import Ledger
+from venire.ledger.schema import USAGE_CURSOR
 from venire.protocol.entries import Accept, Bind, LoggedEntry
 from venire.protocol.payloads import iterate_indices
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
@@ -26,7 +27,6 @@ Key = TypeVar("Key")
 # The requests and their bytes of text.
 Totals: TypeAlias = dict[Key, tuple[int, int]]
 
-_CURSOR_NAME: Final = b"usage"
 _SCAN_INTERVAL_S: Final = 1.0
 _ROWS_PER_STEP: Final = 64
 # How long a missing gateway suspends the publications after a catch-up. Rows accumulate meanwhile.
@@ -88,7 +88,7 @@ class UnpublishedUsage:
         self._keyring = keyring
         self._is_published = is_published
         # Every entry through this log position is counted, and some later ones.
-        self.position = self._ledger.tables.cursors.get(_CURSOR_NAME) or 0
+        self.position = self._ledger.tables.cursors.get(USAGE_CURSOR) or 0
         self._header = self._ledger.header  # Of the latest round that was handled.
         self.rows: dict[int, EntryUsage] = {}  # By log position.
         self._unstored_positions: set[int] = set()
@@ -170,7 +170,7 @@ class UnpublishedUsage:
                 del self.rows[position], ledger.tables.unpublished_usage[position]
                 self._unstored_positions.discard(position)
             self._store_rows()
-            ledger.tables.cursors[_CURSOR_NAME] = self.position
+            ledger.tables.cursors[USAGE_CURSOR] = self.position
 
     def _is_payload_missing(self, logged: LoggedEntry) -> bool:
         """An `Accept` that has bound no request loses its payload at once, and has no usage."""

@@ -1,7 +1,8 @@
 """Copies of the state that the rules read, from which an empty replica can start.
 
 A checkpoint is a set of pages, each a sorted map of rows, and a manifest of their hashes. The
-header SIGNATURE_LAG_ROUND_COUNT rounds later commits to it. See journal/checkpoints.md.
+header SIGNATURE_LAG_ROUND_COUNT rounds later commits to it. Besides the latest checkpoints, a few
+older ones are *retained*, because a pruned history must start at one. See journal/checkpoints.md.
 """
 
 from collections import defaultdict
@@ -12,8 +13,8 @@ from typing import Any, Final
 import msgspec
 
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
-from venire.ledger.schema import TENANTS_RECORD_KEY, Checkpoint, HistoryStart, Tables
-from venire.ledger.store import Table
+from venire.ledger.schema import Checkpoint, EpochsHash, HistoryStart, Tables
+from venire.ledger.store import NullStore, Table
 from venire.protocol.encoding import hash_fields
 from venire.protocol.epochs import list_required_epochs
 from venire.protocol.header import Header
@@ -23,6 +24,10 @@ CHECKPOINT_RULES_VERSION: Final = 4
 CHECKPOINT_INTERVAL_ROUND_COUNT: Final = 4096
 # A peer that has just chosen a checkpoint can fetch its pages during two more intervals.
 _KEPT_CHECKPOINT_COUNT: Final = 3
+# The next retained checkpoint follows after one round per this many bytes of the previous one.
+# That is a tenth of an idle round's size.
+_RETAINED_BYTES_PER_ROUND: Final = 80
+_RETENTION_CURSOR: Final = b"retained-checkpoint"
 
 _PAGE_DECODER: Final = msgspec.msgpack.Decoder(dict[bytes, bytes])
 
@@ -40,7 +45,8 @@ def list_signed_rounds(checkpoint_round: int) -> range:
 def compute_state_hash(
     *, manifest_hash: bytes, signatures: Sequence[bytes], keys_hash: bytes
 ) -> bytes:
-    return hash_fields("state", manifest_hash, tuple(signatures), keys_hash)
+    """The first half can be checked without the key set."""
+    return hash_fields("state", manifest_hash, tuple(signatures)) + keys_hash
 
 
 def hash_page(page: bytes) -> bytes:
@@ -50,6 +56,14 @@ def hash_page(page: bytes) -> bytes:
 def decode_page(page: bytes) -> dict[bytes, bytes]:
     """A manifest is a page too. It maps the name of each other page to that page's hash."""
     return _PAGE_DECODER.decode(page)
+
+
+def open_pages(pages: Iterable[bytes]) -> tuple[Tables, Header]:
+    """Return the rows of a checkpoint's pages, and its header."""
+    tables = Tables(NullStore())
+    for page in pages:
+        tables.buffer.changes.update(decode_page(page))
+    return tables, tables.rounds[tables.counters[0].round].header
 
 
 def _encode_page(rows: Mapping[bytes, bytes]) -> bytes:
@@ -95,14 +109,37 @@ class Checkpoints:
         """Return the checkpoint that the next one will replace, or 0."""
         return min(self.rows) if len(self.rows) == _KEPT_CHECKPOINT_COUNT else 0
 
+    def find_retained_round(self, *, min_round: int, max_position: int) -> int:
+        """Return the latest retained checkpoint within these inclusive bounds, or 0."""
+        number = 0
+        for key, row in self._tables.retained_checkpoints.scan_from(min_round):
+            if row.log_position > max_position:
+                break
+            number = int.from_bytes(key)
+        return number
+
+    def get_row(self, round_number: int) -> Checkpoint:
+        return self.rows.get(round_number) or self._tables.retained_checkpoints[round_number]
+
+    def read_page(self, round_number: int, page_hash: bytes) -> bytes | None:
+        """Any of the latest checkpoints may supply the page too."""
+        return self._tables.checkpoint_pages.get(page_hash) or self._tables.retained_pages.get(
+            round_number.to_bytes(8) + page_hash
+        )
+
+    def read_manifest(self, round_number: int) -> bytes:
+        manifest = self.read_page(round_number, self.get_row(round_number).manifest_hash)
+        assert manifest is not None
+        return manifest
+
     def build_history_start(self, round_number: int, *, is_replicated: bool) -> HistoryStart:
-        tables, row = self._tables, self.rows[round_number]
-        manifest = self._read_manifest(row)
+        tables, row = self._tables, self.get_row(round_number)
+        manifest = decode_page(self.read_manifest(round_number))
 
         def list_numbers(table: Table[Any]) -> list[int]:
             page_hash = manifest.get(table.encode_key(b""))
-            rows = decode_page(tables.checkpoint_pages[page_hash]) if page_hash else {}
-            return [int.from_bytes(key[1:]) for key in rows]
+            page = page_hash and self.read_page(round_number, page_hash)
+            return [int.from_bytes(key[1:]) for key in decode_page(page)] if page else []
 
         return HistoryStart(
             round_number,
@@ -113,21 +150,28 @@ class Checkpoints:
         )
 
     def install_pages(
-        self, manifest: bytes, pages: Iterable[bytes], signatures: Sequence[bytes]
+        self,
+        manifest: bytes,
+        pages: Iterable[bytes],
+        signatures: Sequence[bytes],
+        *,
+        is_pruned: bool,
     ) -> None:
-        """Replace every row with those of an authentic checkpoint, in one write."""
+        """Replace the state with that of an authentic checkpoint, in one write.
+
+        The rows of earlier rounds remain until `venire.ledger.pruning` deletes them.
+        """
         tables, changes = self._tables, self._tables.buffer.changes
-        genesis_round, genesis_epoch = tables.rounds[0], tables.epochs[0]
-        for table in tables.list_tables():
+        for table in set(tables.list_tables()).difference(tables.list_history_tables()):
             changes.update(dict.fromkeys(map(table.encode_key, table.list_keys())))
-        tables.rounds[0], tables.epochs[0] = genesis_round, genesis_epoch
         for page in pages:
             changes.update(decode_page(page))
             self._store_page(page)
         header = tables.rounds[tables.counters[0].round].header
         row = Checkpoint(header.log_position, self._store_page(manifest))
         tables.checkpoints[header.round] = self.rows[header.round] = row
-        tables.history_start[0] = self.build_history_start(header.round, is_replicated=False)
+        tables.history_start[0] = self.build_history_start(header.round, is_replicated=is_pruned)
+        self._retain_checkpoint(header.round)
         # An omitted round may have erased a pending request, so none of their outputs is kept.
         for key in tables.open_accepts.list_keys():
             tables.dropped_items[key] = tables.pending_masks[key]
@@ -149,6 +193,10 @@ class Checkpoints:
 
     def _add_checkpoint(self, header: Header, open_positions: list[int]) -> None:
         tables = self._tables
+        epochs_hash = tables.epochs_hash.get(0) or EpochsHash()
+        for number in range(epochs_hash.epoch_count, header.epoch + 1):
+            epochs_hash = epochs_hash.add_record(tables.epochs[number])
+        tables.epochs_hash[0] = epochs_hash
         previous = self._read_manifest(self.rows[max(self.rows)]) if self.rows else {}
         manifest = {name: item for name, item in previous.items() if name[:1] in self._large_tables}
         pages = dict(self._iterate_changed_pages(previous))
@@ -172,34 +220,31 @@ class Checkpoints:
         self.rows[header.round] = tables.checkpoints[header.round] = row
         if len(self.rows) > _KEPT_CHECKPOINT_COUNT:
             self._delete_oldest_checkpoint()
+        if header.round >= (tables.cursors.get(_RETENTION_CURSOR) or 0):
+            self._retain_checkpoint(header.round)
+
+    def _retain_checkpoint(self, round_number: int) -> None:
+        """Each has its own copy of the pages, so one range of keys deletes it."""
+        tables, row, size_bytes = self._tables, self.rows[round_number], 0
+        for page_hash in (row.manifest_hash, *self._read_manifest(row).values()):
+            page = tables.checkpoint_pages.get(page_hash) or b""  # An audit lacks private pages.
+            tables.retained_pages[round_number.to_bytes(8) + page_hash] = page
+            size_bytes += len(page)
+        tables.retained_checkpoints[round_number] = row
+        tables.cursors[_RETENTION_CURSOR] = round_number + size_bytes // _RETAINED_BYTES_PER_ROUND
 
     def _iterate_constant_pages(
         self, header: Header, open_positions: list[int], first_epoch: int
     ) -> Iterator[tuple[bytes, Callable[[], dict[bytes, bytes]]]]:
         """Each of these is encoded only for its first checkpoint. Its rows may be dropped later."""
-        tables, signed_rounds = self._tables, []
-        if record := tables.records.rows.get(TENANTS_RECORD_KEY):
-            # A gateway takes the tenants only with the signed round that changed them.
-            yield (
-                tables.rounds.encode_key(record.version),
-                partial(self._encode_round, record.version),
-            )
-            if record.version not in list_signed_rounds(header.round):
-                signed_rounds.append(record.version)
+        tables = self._tables
         groups: list[tuple[Table[Any], Iterable[int]]] = [
-            (tables.signatures, signed_rounds),
             (tables.entries, open_positions),
             (tables.epochs, range(list_required_epochs(first_epoch).start, header.epoch + 1)),
         ]
         for table, numbers in groups:
             for number in numbers:
                 yield table.encode_key(number), partial(_encode_rows, table, [number])
-
-    def _encode_round(self, round_number: int) -> dict[bytes, bytes]:
-        tables, numbers = self._tables, (round_number - 1, round_number)
-        start, stop = (tables.rounds[number].header.log_position + 1 for number in numbers)
-        entry_keys = tables.entries.list_keys(range(start, stop))
-        return _encode_rows(tables.rounds, numbers) | _encode_rows(tables.entries, entry_keys)
 
     def _iterate_changed_pages(
         self, previous: Mapping[bytes, bytes]

@@ -102,7 +102,7 @@ class Erasures:
         """Apply completed rounds of version 2. An entry without a used mask is looked up."""
         for round_number, position, entry, payload in payload_changes:
             if isinstance(entry, Erase):
-                self._erase_requests(entry, source=position)
+                self.erase_targets(entry.targets, source=position)
             elif isinstance(entry, Reseal):
                 if pruned_position < entry.position < position:
                     self._reseal_payload(entry, payload, source=position, round_number=round_number)
@@ -124,8 +124,8 @@ class Erasures:
             assert settle is not None
             self._drop_items(position, settle, mask)
 
-    def _erase_requests(self, entry: Erase, *, source: int) -> None:
-        for target in entry.targets:
+    def erase_targets(self, targets: Sequence[ErasureTarget], *, source: int) -> None:
+        for target in targets:
             position = target.accept_position
             accept = self._read_batch(position)
             # During a catch-up, the store already holds entries that follow `source`.

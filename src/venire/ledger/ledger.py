@@ -147,6 +147,7 @@ class Ledger:
         self.voids = Voids(self.tables)
         self.checkpoints = Checkpoints(self.tables)
         self.history_start = self.tables.history_start.get(0) or HistoryStart()
+        self.outcomes.set_first_round(self.get_first_round())
         self.position = self.header.log_position
         self.time_ms = self.header.time_ms
         self._log_hash = self.header.log_hash
@@ -189,6 +190,7 @@ class Ledger:
         """This is written at once, apart from the open round."""
         self._store.write({self.tables.history_start.encode_key(0): msgspec.msgpack.encode(start)})
         self.history_start = start
+        self.outcomes.set_first_round(start.round + 1)
 
     def get_header(self, round_number: int) -> Header:
         """Return the header of a completed round."""
@@ -290,11 +292,16 @@ class Ledger:
         return CompletedRound(self.header, logged_entries, (), completed.bound_keys, finished_keys)
 
     def install_checkpoint(
-        self, manifest: bytes, pages: Sequence[bytes], signatures: Sequence[bytes]
+        self,
+        manifest: bytes,
+        pages: Sequence[bytes],
+        signatures: Sequence[bytes],
+        *,
+        is_pruned: bool = False,
     ) -> CompletedRound:
-        """Replace the store's content with a verified checkpoint that follows `header`."""
+        """Replace the state with a verified checkpoint that follows `header`."""
         self.discard_open_round()
-        self.checkpoints.install_pages(manifest, pages, signatures)
+        self.checkpoints.install_pages(manifest, pages, signatures, is_pruned=is_pruned)
         self._recent_headers.clear()
         self._load_state()
         return CompletedRound(self.header, [], (), list(self.requests.pending), [])

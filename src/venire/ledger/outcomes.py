@@ -112,16 +112,23 @@ class OutcomeIndex:
     def __init__(self, tables: Tables) -> None:
         self._tables = tables
         self.pending = PendingRequests()
+        self._first_round = 1
         # By request key. It includes the open round, whose rows are not yet written.
         self._recent_rounds: dict[bytes, RoundOutcomes] = {}
         self._get_round_outcomes = lru_cache(_CACHED_ROW_COUNT)(self._load_round_outcomes)
         self.get_accept = lru_cache(_CACHED_ROW_COUNT)(self._load_accept)
+
+    def set_first_round(self, round_number: int) -> None:
+        """The keys whose outcomes are in earlier rounds then have no state."""
+        self._first_round = round_number
 
     def get_state(self, request_key: bytes) -> PendingRequest | Outcome | None:
         if recent_round := self._recent_rounds.get(request_key):
             return recent_round.expand_runs()[request_key]
         row = self.pending.get(request_key) or self._tables.outcomes.get(request_key)
         if isinstance(row, int):
+            if row < self._first_round:
+                return None
             return self._get_round_outcomes(row).expand_runs()[request_key]
         return row
 

@@ -244,6 +244,7 @@ class RocksStore:
             _write_table_files, directory / _STAGING_DIRECTORY_NAME
         )
         self._executor, self._sync_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        self._compaction_executor = ThreadPoolExecutor(1)
         self._directory = directory
         self._info_log_location = 0, 0  # The inode, and the offset through which it was read.
         with ExitStack() as stack:
@@ -462,6 +463,25 @@ class RocksStore:
         self.write({})  # Without a write, no flush would run.
         await self._purger.purge_payloads()
 
+    async def compact_in_thread(self, key_ranges: Sequence[KeyRange]) -> None:
+        """Free the space of the deleted rows in `key_ranges`. A purge does that for payloads."""
+
+        def compact_range(start: bytes, stop: bytes) -> None:
+            with self._errors:
+                self._get_family(start).compact_range(start, stop, options)
+
+        options, loop = CompactOptions(), asyncio.get_running_loop()
+        options.set_bottommost_level_compaction(BottommostLevelCompaction.force_optimized())
+        options.set_exclusive_manual_compaction(False)
+        for start, stop in key_ranges:
+            if start < stop and not start.startswith(PAYLOAD_PREFIX):
+                await loop.run_in_executor(self._compaction_executor, compact_range, start, stop)
+
+    def estimate_row_count(self, key: bytes) -> int:
+        """Count the live rows of the column family that holds `key`."""
+        with self._errors:
+            return self._get_family(key).property_int_value("rocksdb.estimate-num-keys") or 0
+
     def _compact_payloads(self, moved_key: bytes) -> None:
         """Every row before `moved_key` was moved. Each call here takes all files in turn."""
         family, options = self._get_family(PAYLOAD_PREFIX), CompactOptions()
@@ -551,6 +571,7 @@ class RocksStore:
     def _close_database(self) -> None:
         self._executor.shutdown()
         self._sync_executor.shutdown()
+        self._compaction_executor.shutdown()
         self._handles.clear()
         # Each of these holds the database open, and is released even if its flush fails.
         for family in self._families.values():

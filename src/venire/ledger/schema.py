@@ -29,6 +29,8 @@ TENANTS_RECORD_KEY: Final = b"tenants"
 
 # This cursor exists once an archive has started its index of tenants.
 TENANT_INDEX_CURSOR: Final = b"tenant-index"
+# Through this log position, an archive has counted the usage.
+USAGE_CURSOR: Final = b"usage"
 
 _ENTRY_PREFIX: Final = b"e"
 _GAP_PREFIX: Final = b"G"
@@ -129,8 +131,19 @@ class HistoryStart(_Row, frozen=True):
     # Of what the checkpoint refers to: its oldest draw, and its oldest open `Accept`.
     first_draw_round: int = 0
     first_entry_position: int = 0
-    # Whether all archives are known to hold the lacking rounds.
+    # Whether the lacking rounds are pruned, or known to be held by all archives.
     is_replicated: bool = True
+
+
+class EpochsHash(_Row, frozen=True):
+    """A running hash of the first `epoch_count` epoch records, which outlast their rounds."""
+
+    epoch_count: int = 0
+    head: bytes = ZERO_HASH
+
+    def add_record(self, record: EpochRecord) -> "EpochsHash":
+        head = hash_fields("epochs", self.head, msgspec.msgpack.encode(record))
+        return EpochsHash(self.epoch_count + 1, head)
 
 
 class Version4State(_Row, frozen=True):
@@ -236,10 +249,24 @@ class Tables:
         self.checkpoint_pages = Table(buffer, b"2", bytes)
         self.changed_rows = Table(buffer, b"3", bool)
         self.history_start = Table(buffer, b"4", HistoryStart)
+        # Under key 0, as of the latest checkpoint.
+        self.epochs_hash = Table(buffer, b"E", EpochsHash)
+        # The checkpoints at which pruning can end. By round number, and by that and a page's hash.
+        self.retained_checkpoints = Table(buffer, b"5", Checkpoint)
+        self.retained_pages = Table(buffer, b"6", bytes)
 
     def list_tables(self) -> list[Table[Any]]:
         values = (getattr(value, "table", value) for value in vars(self).values())
         return [value for value in values if isinstance(value, Table)]
+
+    def list_history_tables(self) -> list[Table[Any]]:
+        """These grow with the rounds, so `venire.ledger.pruning` deletes their rows by range."""
+        return [
+            *(self.rounds, self.signatures, self.state_changes, self.entries, self.epochs),
+            *(self.payloads, self.dropped_items, self.reseals, self.settled_commits),
+            *(self.outcomes, self.outcome_rounds, self.retained_checkpoints, self.retained_pages),
+            *(self.tenant_chunks, self.tenant_masks),
+        ]
 
     def list_large_state_tables(self) -> list[Table[Any]]:
         """With `list_small_state_rows`, this is the state that the rules of version 4 read."""
@@ -260,6 +287,7 @@ class Tables:
         ]
         return [
             (self.counters, [0]),
+            (self.epochs_hash, [0]),
             (self.open_accepts, open_positions),
             (self.pending_masks, open_positions),
             (self.voids, self.voids.list_keys()),

@@ -105,7 +105,10 @@ class EncodedTransfer(Message, frozen=True, tag="Transfer"):
 
 
 class FetchCheckpoint(Message, frozen=True):
-    """Asks for a `CheckpointOffer` of the latest checkpoint."""
+    """Asks for a `CheckpointOffer` of the latest checkpoint, or of the latest retained one."""
+
+    # The highest log position of a retained one. Its offer has no digest.
+    max_position: Uint | None = None
 
 
 class CheckpointOffer(Message, frozen=True):
@@ -118,11 +121,18 @@ class CheckpointOffer(Message, frozen=True):
         tuple[bls.Signature, ...],
         Meta(min_length=SIGNATURE_LAG_ROUND_COUNT, max_length=SIGNATURE_LAG_ROUND_COUNT),
     ]
-    digest: KeyDigest
+    digest: KeyDigest | None
 
 
 class FetchPages(Message, frozen=True):
     page_hashes: Annotated[tuple[Hash, ...], Meta(max_length=MAX_QUERY_PAGE_COUNT)]
+    retained_round: Uint = 0  # The checkpoint, if it may be none of the latest.
+
+
+class FetchEpochs(Message, frozen=True):
+    """Asks for `Pages` that each hold the next encoded epoch record."""
+
+    first_epoch: Uint
 
 
 class Pages(Message, frozen=True):
@@ -186,7 +196,7 @@ class ErasedUsage(Message, frozen=True):
     rows: Annotated[list[bytes], Meta(max_length=MAX_USAGE_ROW_COUNT)]  # Each is a `UsageRecord`.
 
 
-CheckpointQuery: TypeAlias = FetchCheckpoint | FetchPages | FetchKeys
+CheckpointQuery: TypeAlias = FetchCheckpoint | FetchPages | FetchEpochs | FetchKeys
 Query: TypeAlias = (
     OpenFeed
     | SubscribeFailures

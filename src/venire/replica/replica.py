@@ -28,7 +28,7 @@ from venire.protocol.threshold import recover_signatures
 from venire.replica import messages, recovery
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
 from venire.replica.checkpoints import serving
-from venire.replica.checkpoints.start import restore_key_set, start_from_checkpoint
+from venire.replica.checkpoints.start import follow_checkpoints
 from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.disk_forecast import DiskForecast
 from venire.replica.gaps import fill_payload_gaps
@@ -147,7 +147,8 @@ class Replica(ABC):
                 self._follow_beacon(),
                 self.catch_up.run(),
                 self.key_set.run(),
-                self._manage_history(),
+                follow_checkpoints(self, min_round_count=self._min_skipped_round_count),
+                self._adjust_history(),
                 self._response_tasks.run(),
                 self._maintenance.run(),
                 self.disk_forecast.run(self.is_current),
@@ -306,6 +307,7 @@ class Replica(ABC):
                 messages.FetchRounds()
                 | messages.FetchCheckpoint()
                 | messages.FetchPages()
+                | messages.FetchEpochs()
                 | messages.FetchKeys()
             ) if not peer.is_transfer_pending:
                 peer.is_transfer_pending = True
@@ -331,11 +333,6 @@ class Replica(ABC):
         else:
             peer.send_message(await serving.answer_query(ledger, self.key_set, signed_round, query))
         peer.is_transfer_pending = False
-
-    async def _manage_history(self) -> None:
-        await restore_key_set(self, min_round_count=self._min_skipped_round_count)
-        await start_from_checkpoint(self, min_round_count=self._min_skipped_round_count)
-        await self._adjust_history()
 
     async def _poll_peers(self) -> None:
         interval_s = self._poll_interval_s

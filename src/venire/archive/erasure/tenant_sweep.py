@@ -205,7 +205,10 @@ class TenantSweep:
         """Return the first log position after the rounds that precede `time_ms`."""
         rounds = self._ledger.tables.rounds
         numbers = range(1, self._ledger.header.round + 1)
-        number = bisect_left(numbers, time_ms, key=lambda number: rounds[number].header.time_ms)
+        start_round = self._ledger.history_start.round
+        number = bisect_left(
+            numbers, time_ms, start_round, key=lambda item: rounds[item].header.time_ms
+        )
         return rounds[number].header.log_position + 1
 
     def _find_time_ms(self, position: int) -> int:

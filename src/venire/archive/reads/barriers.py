@@ -6,15 +6,19 @@ may be stale, so "pending" and "unknown" are served only after a barrier.
 
 import time
 from collections import deque
+from collections.abc import Sequence
+from typing import Final
 
 from venire.archive.follower import Follower
 from venire.archive.reads.answers import AnswerReader
 from venire.cpu_budget import CpuBudget
 from venire.feed.calls import Answer, Caller, Cancel, Failure, Read, Result
-from venire.feed.errors import UnavailableError, UnknownRequestError
+from venire.feed.errors import PrunedError, UnavailableError, UnknownRequestError
 from venire.feed.interface import CallKey, RoundUpdate
 from venire.ledger.schema import Outcome
 from venire.runtime import BackgroundTasks
+
+_PRUNED_DETAIL: Final = "this request's text and output have been pruned"
 
 
 class LedgerReads:
@@ -26,6 +30,7 @@ class LedgerReads:
         # The unanswered reads, by request key.
         self._reads: dict[bytes, dict[CallKey, Read]] = {}
         self._barrier_reads: list[tuple[Caller, Read]] = []
+        self._appended_reads: list[tuple[Caller, Read]] = []
         self._barrier_budget = CpuBudget()
 
     def is_bound(self, request_key: bytes) -> bool:
@@ -39,6 +44,34 @@ class LedgerReads:
         is_appended &= not self._follower.is_backfilling()
         if not (read.is_waiting and (is_appended or self.is_bound(read.request_key))):
             self._queue_barrier_read(caller, read)
+        elif self._ledger.history_start.round and not self.is_bound(read.request_key):
+            # No round will ever bind or finish a pruned key.
+            if not self._appended_reads:
+                self._tasks.start(self._check_appended_reads())
+            self._appended_reads.append((caller, read))
+
+    async def _check_appended_reads(self) -> None:
+        reads, self._appended_reads = self._appended_reads, []
+        try:
+            await self._reject_pruned_reads(reads)
+        except UnavailableError as error:
+            self._fail_reads(reads, error)
+
+    async def _reject_pruned_reads(self, reads: Sequence[tuple[Caller, Read]]) -> None:
+        start = None
+        while start != self._ledger.history_start:
+            start = self._ledger.history_start
+            keys = await self._follower.find_pruned_keys([read.request_key for _, read in reads])
+            pruned_reads = [item for item in reads if item[1].request_key in keys]
+            self._fail_reads(pruned_reads, PrunedError(_PRUNED_DETAIL))
+
+    def _fail_reads(self, reads: Sequence[tuple[Caller, Read]], error: Exception) -> None:
+        for caller, read in reads:
+            if self._is_unanswered(caller, read):
+                self._send_result(caller, read, Failure.from_error(read.call_id, error))
+
+    def _is_unanswered(self, caller: Caller, read: Read) -> bool:
+        return self._reads.get(read.request_key, {}).get((caller, read.call_id)) is read
 
     def cancel_read(self, caller: Caller, call: Cancel | Read) -> None:
         reads = self._reads.get(call.request_key, {})
@@ -64,17 +97,19 @@ class LedgerReads:
         barrier_error = None
         try:
             await self._follower.wait_for_barrier()
+            await self._reject_pruned_reads(reads)
         except UnavailableError as error:
             barrier_error = error
+        start = self._ledger.history_start
         while reads:
             is_busy = bool(self._ledger.requests.pending)
             async with self._barrier_budget.acquire_slice(is_busy=is_busy) as end_time_s:
                 while reads and time.monotonic() < end_time_s:
                     caller, read = reads.popleft()
-                    if (
-                        self._reads.get(read.request_key, {}).get((caller, read.call_id))
-                        is not read
-                    ):
+                    if not self._is_unanswered(caller, read):
+                        continue
+                    if start != self._ledger.history_start and not barrier_error:
+                        self._queue_barrier_read(caller, read)  # Its key may have been pruned.
                         continue
                     if barrier_error:
                         self._send_result(
@@ -104,6 +139,8 @@ class LedgerReads:
             if read.text is not None:
                 raise UnavailableError("the log did not confirm the request")
             raise UnknownRequestError("no request has been acknowledged under this ID")
+        if state.accept_position <= self._ledger.history_start.log_position:
+            raise PrunedError(_PRUNED_DETAIL)
         if not is_after_barrier:
             self._follower.lease.require_validity()
         if isinstance(state, Outcome) or (is_after_barrier and not read.is_waiting):

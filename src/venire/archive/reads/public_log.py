@@ -9,7 +9,7 @@ import msgspec
 
 from venire.archive.follower import Follower
 from venire.feed.calls import LogKind, ReadLog
-from venire.feed.errors import UnavailableError
+from venire.feed.errors import PrunedError, UnavailableError
 from venire.ledger.ledger import Ledger
 from venire.protocol.api import EvictionProof, LogHead, Policies
 from venire.protocol.entries import Evict, EvictProven, redact_entry, redact_round
@@ -91,10 +91,14 @@ class PublicLog:
         ):
             self._follower.require_history()
         if query.kind == "rounds":
+            if number < first_round:
+                raise PrunedError(f"the rounds before {first_round} have been pruned")
             public_round = tables.read_public_round(number)
             return redact_round(public_round) if query.is_redacted else public_round
         if query.kind == "epochs":
             return tables.epochs[number]
+        if tables.evictions[number] <= self._ledger.history_start.log_position:
+            raise PrunedError(f"the round of eviction {number} has been pruned")
         eviction = tables.entries[tables.evictions[number]]
         assert isinstance(eviction.entry, Evict)
         settlement = None

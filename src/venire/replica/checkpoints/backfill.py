@@ -1,14 +1,16 @@
 """Fetches the rounds before the checkpoint from which an archive started.
 
-A second ledger catches up from round 1 in a store of its own, and then replaces the first. So every
-erasure has been applied before an old payload is served, and no rule runs backward.
+A second ledger catches up from the first unpruned round in a store of its own, and then replaces
+the first. So every erasure has been applied before an old payload is served, and no rule runs
+backward.
 """
 
 import asyncio
 import logging
 import shutil
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import closing
+from itertools import islice
 from pathlib import Path
 from typing import Final
 
@@ -20,9 +22,12 @@ from venire.ledger.ledger import Ledger
 from venire.ledger.ranges import RoundRange
 from venire.ledger.rocks import RocksStore, delete_store_files
 from venire.ledger.store_errors import CorruptStoreError, IncompletePurgeError
+from venire.protocol.entries import Erase, ErasureTarget
 from venire.protocol.header import Header
 from venire.protocol.policy import Genesis
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
+from venire.replica.checkpoints.pruned_start import skip_pruned_rounds
+from venire.replica.checkpoints.start import STALL_TIMEOUT_S
 from venire.replica.peers import PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.transfer import StagedRange
@@ -34,7 +39,8 @@ logger = logging.getLogger(__name__)
 _BACKFILL_NAME: Final = "backfill"
 _COMPLETE_NAME: Final = "backfill-complete"
 _MOVING_NAME: Final = "backfill-moving"
-_MOVE_INTERVAL_S: Final = 10.0
+_PURGE_INTERVAL_S: Final = 10.0
+_ENTRIES_PER_STEP: Final = 256
 
 
 class _Receiver:
@@ -58,7 +64,7 @@ class _Receiver:
 
 async def backfill_store(
     store_directory: Path,
-    genesis: Genesis,
+    live_ledger: Ledger,
     peers: PeerMesh,
     pool: ProcessPool,
     *,
@@ -71,15 +77,31 @@ async def backfill_store(
             await asyncio.sleep(FETCH_DELAY_S / 4)
         store.sync()
 
+    async def follow_pruning() -> None:
+        stalled_header = None
+        while True:
+            pruned_position = live_ledger.get_pruned_position()
+            header = receiver.ledger.header
+            if stalled_header in (None, header) and header.log_position < pruned_position:
+                with catch_up.pause_fetches():
+                    await skip_pruned_rounds(
+                        receiver.ledger, peers, pool, pruned_position=pruned_position
+                    )
+                    receiver.signed_header = receiver.ledger.header
+            stalled_header = receiver.ledger.header
+            await asyncio.sleep(STALL_TIMEOUT_S)
+
     directory = store_directory / _BACKFILL_NAME
     while True:
         try:
             with closing(RocksStore(directory)) as store:
-                receiver = _Receiver(genesis, store)
+                receiver = _Receiver(live_ledger.genesis, store)
+                catch_up = CatchUp(receiver, peers, pool)
                 logger.info("backfilling", extra={"round": receiver.signed_header.round})
                 await run_until_first(
-                    CatchUp(receiver, peers, pool).run(),
-                    _move_payloads(store),
+                    follow_pruning(),
+                    catch_up.run(),
+                    _purge_payloads(receiver, live_ledger),
                     wait_for_completion(),
                 )
             commit_backfill(store_directory)
@@ -89,13 +111,52 @@ async def backfill_store(
             await asyncio.to_thread(shutil.rmtree, directory)
 
 
-async def _move_payloads(store: RocksStore) -> None:
-    """The first purge after the restart removes what has been erased meanwhile."""
+async def _purge_payloads(receiver: _Receiver, live_ledger: Ledger) -> None:
+    """Apply the live ledger's erasures early, because the backfill may need hours to reach them."""
+    ledger, store = receiver.ledger, receiver.store
+    position, targets = live_ledger.history_start.log_position, list[ErasureTarget]()
+    pruned_position = 0
     while True:
-        await asyncio.sleep(_MOVE_INTERVAL_S)
-        with suppress(IncompletePurgeError):  # That purge reports it.
+        await asyncio.sleep(_PURGE_INTERVAL_S)
+        stop = live_ledger.header.log_position + 1
+        while rows := list(
+            islice(live_ledger.tables.entries.scan(range(position + 1, stop)), _ENTRIES_PER_STEP)
+        ):
+            for _, logged in rows:
+                if logged.is_valid and isinstance(logged.entry, Erase):
+                    targets += (
+                        item
+                        for item in logged.entry.targets
+                        if item.accept_position < logged.position
+                    )
+            position = rows[-1][1].position
+            await asyncio.sleep(0)
+        targets = await _erase_targets(ledger, targets)
+        if pruned_position < (
+            due_position := min(live_ledger.get_pruned_position(), ledger.header.log_position)
+        ):
+            pruned_position, payloads = due_position, ledger.tables.payloads
+            store.delete_range(payloads.encode_key(0), payloads.encode_key(pruned_position + 1))
+        try:
+            await store.purge_in_thread()
             while await store.move_payloads():
                 pass
+        except IncompletePurgeError as error:
+            logger.error("cannot purge the backfill", extra={"error": error})
+
+
+async def _erase_targets(ledger: Ledger, targets: list[ErasureTarget]) -> list[ErasureTarget]:
+    """Return those whose `Accept`, or one of whose outputs, the ledger does not hold yet."""
+    remaining = []
+    for target in targets:
+        position = target.accept_position
+        if position > ledger.header.log_position or position in ledger.requests.open_accepts:
+            remaining.append(target)
+        else:
+            ledger.erasures.erase_targets([target], source=position)
+            ledger.tables.buffer.flush()  # The ledger installs only whole rounds.
+            await asyncio.sleep(0)
+    return remaining
 
 
 def commit_backfill(store_directory: Path) -> None:

@@ -109,9 +109,20 @@ class _ParallelFetch(Generic[Part, Result]):
         return True
 
 
-async def _send_query(peer: OutboundPeer, query: messages.Query) -> messages.Response | None:
+async def send_query(peer: OutboundPeer, query: messages.Query) -> messages.Response | None:
     """Without the shield, the next query would get the response to a cancelled one."""
     return await asyncio.shield(peer.send_query(query, timeout_s=_QUERY_TIMEOUT_S))
+
+
+async def fetch_authentic_offer(
+    peer: OutboundPeer, query: messages.FetchCheckpoint, pool: ProcessPool, ledger: Ledger
+) -> messages.CheckpointOffer | None:
+    offer = await send_query(peer, query)
+    if isinstance(offer, messages.CheckpointOffer) and await pool.submit(
+        verify_offer, offer, ledger.network_id, ledger.genesis.beacon_key
+    ):
+        return offer
+    return None
 
 
 async def fetch_offer(
@@ -120,12 +131,8 @@ async def fetch_offer(
     """Return the latest authentic offer of those that arrive soon after the first."""
 
     async def fetch_one(peer: OutboundPeer) -> messages.CheckpointOffer | None:
-        offer = await _send_query(peer, messages.FetchCheckpoint())
-        if isinstance(offer, messages.CheckpointOffer) and await pool.submit(
-            verify_offer, offer, ledger.network_id, ledger.genesis.beacon_key
-        ):
-            return offer
-        return None
+        offer = await fetch_authentic_offer(peer, messages.FetchCheckpoint(), pool, ledger)
+        return offer if offer and offer.digest else None
 
     tasks = [asyncio.create_task(fetch_one(peer)) for peer in peers]
     try:
@@ -139,20 +146,24 @@ async def fetch_offer(
         await cancel_tasks(*tasks)
 
 
-async def fetch_pages(peers: PeerMesh, manifest: bytes) -> list[bytes] | None:
-    async def fetch_part(peer: OutboundPeer, page_hashes: Sequence[bytes]) -> list[bytes] | None:
-        pages: list[bytes] = []
-        while remaining := tuple(page_hashes[len(pages) :]):
-            response = await _send_query(peer, messages.FetchPages(remaining))
-            if not isinstance(response, messages.Pages) or not response.pages:
-                return None
-            if tuple(map(hash_page, response.pages)) != remaining[: len(response.pages)]:
-                return None
-            pages += response.pages
-        return pages
+async def fetch_peer_pages(
+    peer: OutboundPeer, page_hashes: Sequence[bytes], retained_round: int = 0
+) -> list[bytes] | None:
+    pages: list[bytes] = []
+    while remaining := tuple(page_hashes[len(pages) :][: messages.MAX_QUERY_PAGE_COUNT]):
+        response = await send_query(peer, messages.FetchPages(remaining, retained_round))
+        if not isinstance(response, messages.Pages) or not response.pages:
+            return None
+        if tuple(map(hash_page, response.pages)) != remaining[: len(response.pages)]:
+            return None
+        pages += response.pages
+    return pages
 
+
+async def fetch_pages(peers: PeerMesh, manifest: bytes) -> list[bytes] | None:
     parts = list(split_chunks(list(decode_page(manifest).values()), messages.MAX_QUERY_PAGE_COUNT))
-    results = await _ParallelFetch(peers, parts, fetch_part).run(stall_timeout_s=_PAGE_TIMEOUT_S)
+    fetch = _ParallelFetch(peers, parts, fetch_peer_pages)
+    results = await fetch.run(stall_timeout_s=_PAGE_TIMEOUT_S)
     return [page for pages in results for page in pages] if results else None
 
 
@@ -182,7 +193,7 @@ async def fetch_keys(
         start: bytes | None = get_shard_start(shards.start)
         while start is not None and missing_size_bytes > 0:
             query = messages.FetchKeys(position, start, get_shard_start(shards.stop))
-            if not isinstance(response := await _send_query(peer, query), messages.KeyRecords):
+            if not isinstance(response := await send_query(peer, query), messages.KeyRecords):
                 return None
             if response.records:
                 pages.append(response.records)
@@ -190,7 +201,10 @@ async def fetch_keys(
             start = response.next_start
         shard_hashes = digest.shard_hashes[shards.start : shards.stop]
         records = b"".join(pages)
-        return await pool.submit(stage_shards, records, record_counts, shard_hashes, stage_rows)
+        staged = await pool.submit(stage_shards, records, record_counts, shard_hashes, stage_rows)
+        if staged is None:
+            logger.warning("rejected shards of the key set", extra={"first_shard": shards.start})
+        return staged
 
     if not any(digest.record_counts):
         return ImportedKeys([], [ShardChain()] * SHARD_COUNT)

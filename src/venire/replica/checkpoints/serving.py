@@ -1,6 +1,9 @@
 """Answers a peer that starts from a checkpoint."""
 
+from collections.abc import Iterable
 from typing import Final
+
+import msgspec
 
 from venire.ledger.checkpoints import list_signed_rounds
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
@@ -31,17 +34,24 @@ async def answer_query(
     ledger: Ledger, key_set: KeySet, signed_round: int, query: messages.CheckpointQuery
 ) -> messages.Response:
     match query:
-        case messages.FetchCheckpoint():
-            return await _build_offer(ledger, key_set, signed_round) or messages.Unavailable()
+        case messages.FetchCheckpoint(max_position=None):
+            if number := find_offered_round(ledger, key_set, signed_round):
+                offer, row = build_offer(ledger, number), ledger.checkpoints.rows[number]
+                if digest := await key_set.worker.submit(KeyStore.get_digest, row.log_position):
+                    return msgspec.structs.replace(offer, digest=digest)
+        case messages.FetchCheckpoint(max_position=int(max_position)):
+            number = ledger.checkpoints.find_retained_round(
+                min_round=ledger.history_start.round, max_position=max_position
+            )
+            if 0 < number <= signed_round - SIGNATURE_LAG_ROUND_COUNT:
+                return build_offer(ledger, number)
         case messages.FetchPages():
-            pages, size_bytes = [], 0
-            for page_hash in query.page_hashes:
-                page = ledger.tables.checkpoint_pages.get(page_hash)
-                if page is None or size_bytes >= messages.TRANSFER_SIZE_BYTES:
-                    break
-                pages.append(page)
-                size_bytes += len(page)
-            return messages.Pages(pages)
+            read_page, number = ledger.checkpoints.read_page, query.retained_round
+            return _collect_pages(read_page(number, item) for item in query.page_hashes)
+        case messages.FetchEpochs():
+            numbers = range(query.first_epoch, query.first_epoch + messages.MAX_QUERY_PAGE_COUNT)
+            records = map(ledger.tables.epochs.get, numbers)
+            return _collect_pages(msgspec.msgpack.encode(item) if item else None for item in records)
         case messages.FetchKeys() if query.position <= key_set.progress.position:
             arguments = (query.position, query.start, query.stop, _PAGE_RECORD_COUNT)
             record_page = await key_set.worker.submit(KeyStore.read_records, *arguments)
@@ -49,20 +59,22 @@ async def answer_query(
     return messages.Unavailable()
 
 
-async def _build_offer(
-    ledger: Ledger, key_set: KeySet, signed_round: int
-) -> messages.CheckpointOffer | None:
-    if not (number := find_offered_round(ledger, key_set, signed_round)):
-        return None
-    tables, row = ledger.tables, ledger.checkpoints.rows[number]
-    later_round = number + SIGNATURE_LAG_ROUND_COUNT
-    signed = SignedHeader(tables.rounds[later_round].header, tables.signatures[later_round])
-    effects, manifest = (
+def _collect_pages(all_pages: Iterable[bytes | None]) -> messages.Pages:
+    pages, size_bytes = [], 0
+    for page in all_pages:
+        if page is None or size_bytes >= messages.TRANSFER_SIZE_BYTES:
+            break
+        pages.append(page)
+        size_bytes += len(page)
+    return messages.Pages(pages)
+
+
+def build_offer(ledger: Ledger, round_number: int) -> messages.CheckpointOffer:
+    tables, later_round = ledger.tables, round_number + SIGNATURE_LAG_ROUND_COUNT
+    return messages.CheckpointOffer(
+        SignedHeader(tables.rounds[later_round].header, tables.signatures[later_round]),
         tables.state_changes[later_round],
-        tables.checkpoint_pages[row.manifest_hash],
+        ledger.checkpoints.read_manifest(round_number),
+        tuple(tables.signatures[item] for item in list_signed_rounds(round_number)),
+        digest=None,
     )
-    signatures = tuple(tables.signatures[item] for item in list_signed_rounds(number))
-    digest = await key_set.worker.submit(KeyStore.get_digest, row.log_position)
-    if digest is None:
-        return None
-    return messages.CheckpointOffer(signed, effects, manifest, signatures, digest)

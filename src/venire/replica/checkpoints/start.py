@@ -1,4 +1,4 @@
-"""Starts a nearly empty replica, or a lost key set, from a checkpoint instead of the history."""
+"""Starts a replica that is far behind, or a lost key set, from a checkpoint."""
 
 import asyncio
 import logging
@@ -6,11 +6,9 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from typing import Final, Protocol
 
-from venire.ledger.checkpoints import decode_page
+from venire.ledger.checkpoints import open_pages
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
 from venire.ledger.ledger import Ledger
-from venire.ledger.schema import Tables
-from venire.ledger.store import NullStore
 from venire.protocol.epochs import EpochHistory
 from venire.protocol.header import Header
 from venire.protocol.policy import Policy
@@ -25,6 +23,10 @@ from venire.runtime import sleep_aligned
 logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_S: Final = 1.0
+# After this long without a new round, the peers may have pruned the next one.
+STALL_TIMEOUT_S: Final = 3.0
+# Fetching this many keys takes as long as replaying a round.
+_KEYS_PER_ROUND: Final = 500
 
 
 class _Receiver(Protocol):
@@ -43,71 +45,76 @@ class _Receiver(Protocol):
     def install_checkpoint(self, offer: CheckpointOffer, pages: Sequence[bytes]) -> None: ...
 
 
-async def start_from_checkpoint(receiver: _Receiver, *, min_round_count: int) -> None:
-    """Return once the replica has started from one, or holds `min_round_count` rounds anyway.
+async def follow_checkpoints(receiver: _Receiver, *, min_round_count: int) -> None:
+    """Use a checkpoint that saves the replay of `min_round_count` rounds, or that is needed."""
+    ledger, key_set, get_time_s = receiver.ledger, receiver.key_set, asyncio.get_running_loop().time
+    is_long = ledger.history_start.round or ledger.header.round >= min_round_count
 
-    A checkpoint must save the replay of as many.
-    """
-    ledger, peers = receiver.ledger, receiver.peers
-    if ledger.header.round >= min_round_count:
-        return
-    # Only this attempt holds back the replay before an offer is proven, so a lie delays it once.
+    def get_min_round() -> int:
+        # Another checkpoint replaces the whole key set.
+        key_count = ledger.counters.certified_count + ledger.counters.refused_count
+        return ledger.header.round + max(min_round_count, key_count // _KEYS_PER_ROUND)
+
+    # Only this attempt pauses the replay before an offer is proven, so a lie delays it once.
     with receiver.catch_up.pause_fetches():
-        while not peers.get_live_peers() and not receiver.is_current():
+        while not receiver.peers.get_live_peers() and not receiver.is_current():
             await asyncio.sleep(FETCH_DELAY_S / 8)
         await asyncio.sleep(FETCH_DELAY_S / 2)  # The other peers answer meanwhile.
-        is_finished = await _try_checkpoint(receiver, min_round_count)
-    while not is_finished and ledger.header.round < min_round_count and not receiver.is_current():
-        is_finished = await _try_checkpoint(receiver, min_round_count)
-        await sleep_aligned(0 if is_finished else _RETRY_INTERVAL_S)
+        # The checkpoint whose policy has last forbidden this replica to skip rounds without need.
+        declined_round = await _try_checkpoint(receiver, get_min_round())
+    is_key_set_lost = bool(is_long and ledger.checkpoints.rows and await key_set.is_lost())
+    header, progress_s = ledger.header, get_time_s()
+    while True:
+        is_key_set_lost &= not key_set.is_filled
+        await sleep_aligned(FETCH_DELAY_S if is_key_set_lost else _RETRY_INTERVAL_S)
+        if is_key_set_lost and await _restore_key_set(receiver):
+            is_key_set_lost = False
+        if ledger.header is not header:
+            header, progress_s = ledger.header, get_time_s()
+        if receiver.is_current():
+            continue
+        min_round = get_min_round()
+        if get_time_s() - progress_s >= STALL_TIMEOUT_S:
+            await _try_checkpoint(receiver, min_round, is_stalled=True)
+            progress_s = get_time_s()
+        else:
+            min_round = max(min_round, declined_round + 1)
+            declined_round = await _try_checkpoint(receiver, min_round) or declined_round
 
 
-async def _try_checkpoint(receiver: _Receiver, min_round_count: int) -> bool:
-    """Return False if a later attempt may succeed."""
-    min_round = receiver.ledger.header.round + min_round_count
-    offer = await _fetch_offer(receiver, min_round=min_round)
-    if offer is None or offer.signed.header.round - SIGNATURE_LAG_ROUND_COUNT < min_round:
-        return False
+async def _try_checkpoint(receiver: _Receiver, min_round: int, *, is_stalled: bool = False) -> int:
+    """Return the round of a checkpoint that has been fetched and declined, or 0."""
+    ledger = receiver.ledger
+    needed_round = ledger.header.round + 1 if is_stalled else min_round
+    offer = await _fetch_offer(receiver, min_round=needed_round)
+    if offer is None or offer.signed.header.round - SIGNATURE_LAG_ROUND_COUNT < needed_round:
+        return 0
     with receiver.catch_up.pause_fetches():
-        return await _download_checkpoint(receiver, offer)
-
-
-async def _download_checkpoint(receiver: _Receiver, offer: CheckpointOffer) -> bool:
-    """Return False if the pages are unavailable."""
-    if (pages := await download.fetch_pages(receiver.peers, offer.manifest)) is None:
-        return False
-    tables = Tables(NullStore())
-    for page in pages:
-        tables.buffer.changes.update(decode_page(page))
-    header = tables.rounds[tables.counters[0].round].header
-    if not receiver.may_omit_rounds(EpochHistory(tables.epochs.get).get_epoch(header.epoch).policy):
-        return True
-    async with _import_keys(receiver, offer, header.log_position):
-        # The log may have brought the ledger as far meanwhile.
-        if receiver.ledger.header.round < header.round:
-            receiver.install_checkpoint(offer, pages)
+        if (pages := await download.fetch_pages(receiver.peers, offer.manifest)) is None:
+            return 0
+        tables, header = open_pages(pages)
+        policy = EpochHistory(tables.epochs.get).get_epoch(header.epoch).policy
+        is_pruned = is_stalled and ledger.header.log_position < policy.pruned_position
+        if not (is_pruned or (header.round >= min_round and receiver.may_omit_rounds(policy))):
+            return header.round
+        async with _import_keys(receiver, offer, header.log_position):
+            # The log may have brought the ledger as far meanwhile.
+            if ledger.header.round < header.round:
+                receiver.install_checkpoint(offer, pages)
     logger.info("started from a checkpoint", extra={"round": header.round})
-    return True
+    return 0
 
 
-async def restore_key_set(receiver: _Receiver, *, min_round_count: int) -> None:
-    """Fetch a lost key set, unless the stored rounds fill it first. Fetching is 10 times faster."""
+async def _restore_key_set(receiver: _Receiver) -> bool:
+    """Fetching a lost key set is 10 times faster than filling it from the stored rounds."""
     ledger, key_set = receiver.ledger, receiver.key_set
-    is_long = ledger.history_start.round or ledger.header.round >= min_round_count
-    if not (is_long and ledger.checkpoints.rows and await key_set.is_lost()):
-        return
-    while not key_set.is_filled:
-        await sleep_aligned(FETCH_DELAY_S)
-        offer = await _fetch_offer(receiver, min_round=min(ledger.checkpoints.rows))
-        number = offer.signed.header.round - SIGNATURE_LAG_ROUND_COUNT if offer else 0
-        row = ledger.checkpoints.rows.get(number)
-        if (
-            offer
-            and row
-            and key_set.position < row.log_position <= receiver.signed_header.log_position
-        ):
-            async with _import_keys(receiver, offer, row.log_position):
-                return
+    offer = await _fetch_offer(receiver, min_round=min(ledger.checkpoints.rows))
+    number = offer.signed.header.round - SIGNATURE_LAG_ROUND_COUNT if offer else 0
+    row = ledger.checkpoints.rows.get(number)
+    if offer and row and key_set.position < row.log_position <= receiver.signed_header.log_position:
+        async with _import_keys(receiver, offer, row.log_position):
+            return True
+    return False
 
 
 async def _fetch_offer(receiver: _Receiver, *, min_round: int) -> CheckpointOffer | None:
@@ -121,6 +128,7 @@ async def _import_keys(
     receiver: _Receiver, offer: CheckpointOffer, position: int
 ) -> AsyncIterator[None]:
     """The key set does not follow the ledger within the context."""
+    assert offer.digest is not None
     logger.info("fetching the key set", extra={"key_count": sum(offer.digest.record_counts)})
     async with receiver.key_set.replace_store() as import_shards:
         keys = await download.fetch_keys(

@@ -12,7 +12,13 @@ from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 from venire.ledger.key_shards import SHARD_COUNT, ShardChain, get_shard_start
-from venire.ledger.keys import KeyBatch, KeyOverlay, build_key_batch, select_key_batches
+from venire.ledger.keys import (
+    KEY_PREFIX_SIZE_BYTES,
+    KeyBatch,
+    KeyOverlay,
+    build_key_batch,
+    select_key_batches,
+)
 from venire.ledger.ledger import CompletedRound, Ledger
 from venire.protocol.entries import Accept, Entry, LoggedEntry
 from venire.protocol.header import Header
@@ -63,7 +69,7 @@ class KeySet:
         # The files may hold the state of this position, and of no later one.
         self.saved_position = 0
         self._unsaved_key_count = 0
-        self._first_position = 0  # When the store was opened.
+        self._first_position = 0  # When the store was opened or replaced.
         self._is_open = False
         # Whether the set has reached the ledger. Before version 4, it then stays a second behind.
         self.is_filled = False
@@ -133,6 +139,13 @@ class KeySet:
             if len(self._overlay) >= 2 * _STEP_KEY_COUNT or self._find_next_checkpoint():
                 self._work_event.set()
 
+    async def find_bound_keys(self, request_keys: Sequence[bytes], position: int) -> set[bytes]:
+        """Return those of `request_keys` that were bound through a position that is committed."""
+        assert position <= self.progress.position
+        batch = KeyBatch(position + 1, [key[:KEY_PREFIX_SIZE_BYTES] for key in request_keys])
+        (mask,) = await self.worker.submit(KeyStore.find_stored_masks, [batch])
+        return {key for index, key in enumerate(request_keys) if mask >> index & 1}
+
     def is_blocking(self) -> bool:
         """Return whether the rules need the set, and it lacks keys of the completed rounds."""
         return self._is_required() and not self._is_complete()
@@ -194,13 +207,12 @@ class KeySet:
     async def _follow_ledger(self) -> None:
         max_position = self._get_signed_header().log_position
         self._adopt_store(await self.worker.submit(KeyStore.open, max_position))
-        self._first_position = self.position
         await run_together(self._update_store(), self._scrub_store())
 
     def _adopt_store(self, progress: KeyProgress) -> None:
         self.progress, self._overlay, self._lookups = progress, KeyOverlay(), {}
         self.position = self.saved_position = self._evicted_position = progress.position
-        self._is_open = True
+        self._first_position, self._is_open = progress.position, True
         self._progress_event.set()
 
     async def _update_store(self) -> None:
