@@ -6,7 +6,7 @@ from venire.client.public_log import EPOCHS, MANIFEST_NAME, ROUNDS, LogManifest
 from venire.protocol.entries import redact_round
 
 
-def write_export(ledger, output_directory, *, is_redacted=False):
+def write_export(ledger, output_directory, *, is_redacted=False, checkpoint_round=0):
     """Also write `genesis.json` into `output_directory`."""
     header = ledger.header
 
@@ -14,12 +14,12 @@ def write_export(ledger, output_directory, *, is_redacted=False):
         public_round = ledger.tables.read_public_round(number)
         return redact_round(public_round) if is_redacted else public_round
 
-    for series, last_number, read_record in (
-        (ROUNDS, header.round, read_round),
-        (EPOCHS, header.epoch, ledger.tables.epochs.get),
+    for series, first_number, last_number, read_record in (
+        (ROUNDS, checkpoint_round + 1, header.round, read_round),
+        (EPOCHS, 0, header.epoch, ledger.tables.epochs.get),
     ):
         (output_directory / series.name).mkdir(parents=True)
-        for numbers in series.iterate_pages(last_number):
+        for numbers in series.iterate_pages(last_number, from_number=first_number):
             lines = msgspec.json.Encoder().encode_lines(map(read_record, numbers))
             series.get_page_path(output_directory, numbers.start).write_bytes(lines)
     manifest = LogManifest(
@@ -28,6 +28,7 @@ def write_export(ledger, output_directory, *, is_redacted=False):
         round=header.round,
         epoch=header.epoch,
         is_current=True,
+        checkpoint_round=checkpoint_round,
     )
     (output_directory / MANIFEST_NAME).write_bytes(msgspec.json.encode(manifest))
     (output_directory / "genesis.json").write_bytes(msgspec.json.encode(ledger.genesis))

@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -10,6 +11,11 @@ from tests.analysis.test_audit_resumption import run_audit, set_last_round
 from tests.support.batches import ManualBatch
 from tests.support.signed_log import create_log
 from venire.analysis.audit import replay
+from venire.client.public_log import CHECKPOINT_NAME
+from venire.ledger.checkpoints import select_public_pages
+from venire.protocol.api import CheckpointPart
+from venire.protocol.errors import VerificationError
+from venire.replica.checkpoints.serving import build_offer
 from venire.protocol.effects import decode_effects
 from venire.protocol.entries import LoggedEntry
 
@@ -37,3 +43,44 @@ def test_audit_resumes_across_checkpoints_and_takes_one_prefix_as_one_key(tmp_pa
         set_last_round(tmp_path, number)
         report, _ = run_audit(log, tmp_path)
     assert report.last_complete_round == 230
+
+
+def write_checkpoint(ledger, export_directory, round_number, alter_parts=list):
+    page_hashes = select_public_pages(ledger.checkpoints.read_manifest(round_number)).values()
+    parts = [msgspec.msgpack.encode(build_offer(ledger, round_number))]
+    parts += (ledger.checkpoints.read_page(round_number, item) for item in page_hashes)
+    lines = [CheckpointPart(round_number, len(parts), data) for data in alter_parts(parts)]
+    (export_directory / CHECKPOINT_NAME).write_bytes(msgspec.json.Encoder().encode_lines(lines))
+    return parts
+
+
+@pytest.mark.usefixtures("short_intervals")
+def test_audit_starts_at_a_checkpoint_that_names_no_request(tmp_path, monkeypatch):
+    """Before and after the checkpoint, nodes leave and their invites are used again."""
+    monkeypatch.setattr(replay, "ProcessPoolExecutor", lambda *_: ThreadPoolExecutor(1))
+    log, request_keys = create_log(rules_version=4), []
+    nodes = list(log.keys.nodes.values())
+    while (number := log.cut_round().round) < 230:
+        log.advance_time(2)
+        if number % 10 == 0:
+            assert (batch := ManualBatch(log, [str(number)])).accept()
+            request_keys += batch.request_keys
+            assert log.append_entry(log.keys.sign_leave(nodes[0]))
+            nodes[0] = log.keys.create_node(replaced=nodes[0])
+            assert log.append_entry(nodes[0].join)
+            log.advance_epoch()
+    last_round = log.ledger.header.round
+    write_export(log.ledger, tmp_path / "export", is_redacted=True, checkpoint_round=80)
+    parts = write_checkpoint(log.ledger, tmp_path / "export", 80)
+    assert not any(key in part for key in request_keys for part in parts)
+    for number in (100, last_round):
+        set_last_round(tmp_path, number)
+        report, earlier_round_count = run_audit(log, tmp_path)
+    assert (report.last_header, earlier_round_count) == (log.ledger.header, 100)
+    for alter_parts, message in (
+        (lambda parts: parts[:-1], "pages differ"),
+        (lambda parts: [parts[0].replace(log.ledger.tables.signatures[79], bytes(48))], "commits"),
+    ):
+        write_checkpoint(log.ledger, tmp_path / "export", 80, alter_parts)
+        with pytest.raises(VerificationError, match=message):
+            run_audit(log, tmp_path)

@@ -11,6 +11,7 @@ from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import DiskStore
 from venire.archive.feed_connection import FeedConnection
 from venire.feed.errors import ConflictError, PrunedError, UnavailableError, UnknownRequestError
+from venire.ledger.checkpoints import list_signed_rounds
 from venire.ledger.key_shards import RECORD_SIZE_BYTES
 from venire.ledger.keys import read_key_batches
 from venire.ledger.schema import TENANTS_RECORD_KEY
@@ -269,18 +270,28 @@ def test_archive_reads_no_message_of_its_gateway_once_its_store_is_closed(histor
     assert is_reading == [False]
 
 
-def test_archive_that_starts_from_a_checkpoint_has_the_tenants(network):
-    cluster = network.cluster
-    store_tenant(cluster, keys=[FIRST])
-    network.append_rounds(225)
-    block_backfill(network, "gateway-0")
-    block_fallback(network, "gateway-0")
-    network.replace_disk("gateway-0")
-    assert network.clients.wait_for_service(timeout_s=10)
-    number = cluster.read_tables("gateway-0").records.rows[TENANTS_RECORD_KEY].version
-    assert number < network.read_history_start("gateway-0").round
-    keys = list_accepted_keys(cluster, "gateway-0")
-    assert keys == list_accepted_keys(cluster, "gateway-1") != []
+@pytest.mark.parametrize("round_count", [0, 170], ids=["among_the_signatures", "older"])
+def test_archive_that_starts_from_a_checkpoint_proves_the_tenants(round_count):
+    with start_network() as network:
+        cluster = network.cluster
+        network.append_rounds(100 - cluster.read_signed_round("gateway-1"))
+        store_tenant(cluster, keys=[FIRST])
+        network.append_rounds(225 + round_count - cluster.read_signed_round("gateway-1"))
+        block_backfill(network, "gateway-0")
+        block_fallback(network, "gateway-0")
+        network.replace_disk("gateway-0")
+        assert network.clients.wait_for_service(timeout_s=10)
+        tables, start = cluster.read_tables("gateway-0"), network.read_history_start("gateway-0")
+        number = tables.records.rows[TENANTS_RECORD_KEY].version
+        assert (number in list_signed_rounds(start.round)) == (round_count == 0)
+        assert tables.read_public_round(number) == cluster.read_tables(
+            "gateway-1"
+        ).read_public_round(number)
+        assert (
+            list_accepted_keys(cluster, "gateway-0")
+            == list_accepted_keys(cluster, "gateway-1")
+            != []
+        )
 
 
 def test_erasure_and_pruning_of_omitted_rounds_reach_every_replica(history):

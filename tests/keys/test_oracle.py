@@ -22,6 +22,8 @@ from venire.ledger.checkpoints import decode_page, list_signed_rounds
 from venire.ledger.history import read_stored_rounds
 from venire.ledger.ledger import Ledger
 from venire.ledger.ranges import RoundRange, split_rounds
+from venire.protocol.authorization import sign_tenants
+from venire.ledger.pruning import list_deleted_ranges
 from venire.ledger.schema import Tables
 from venire.protocol.effects import decode_effects
 from venire.protocol.entries import Accept, Bind, Certify
@@ -157,6 +159,9 @@ def test_each_checkpoint_suffices_for_every_later_header(seed):
         )
         reference = Ledger(log.keys.genesis, log.store)
         ledger.get_keys_hash = reference.get_keys_hash
+        for key_range in list_deleted_ranges(ledger.tables, ledger.history_start):
+            store = ledger.tables.buffer.store
+            store.write(dict.fromkeys(dict(store.scan(*key_range))))
         assert ledger.header == rounds[number - 1].header and ledger.tables.rounds.get(20) is None
         for stored in rounds[number:]:
             masks = {
@@ -214,3 +219,14 @@ def test_staged_range_of_version_4_survives_its_encoding():
     assert msgspec.msgpack.encode(
         msgspec.msgpack.decode(encoded, type=RoundRange).payload_changes
     ) == msgspec.msgpack.encode(round_range.payload_changes)
+
+
+def test_installed_rounds_hold_a_change_of_the_tenants_and_the_next_checkpoint(short_intervals):
+    log = create_log(rules_version=4)
+    options = {"network_id": log.ledger.network_id, "operator_secret": log.keys.operator_secret}
+    assert log.append_entry(sign_tenants(b"tenants", None, **options))
+    while log.cut_round().round < 80:
+        log.advance_time(2)
+    ledger = Ledger(log.keys.genesis, MemoryStore())
+    ledger.install_rounds(list(read_stored_rounds(log.ledger.tables, range(1, 81))))
+    assert ledger.checkpoints.rows == log.ledger.checkpoints.rows

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.gateway.test_tenant_directory import FIRST, store_tenant
 from tests.keys.networks import start_network
 from tests.keys.test_binding import get_follower
 from tests.keys.test_checkpoints import block_backfill, block_fallback
@@ -14,6 +15,7 @@ from tests.simulation.keys import KeyDisk
 from tests.simulation.sockets import read_message_type
 from venire.feed.errors import PrunedError, UnknownRequestError
 from venire.ledger.keys import read_key_batches
+from venire.ledger.schema import TENANTS_RECORD_KEY
 from venire.protocol.entries import Erase, ErasureTarget, encode_record
 from venire.protocol.requests import compute_request_key
 from venire.protocol.verifier import Verifier
@@ -99,6 +101,20 @@ def test_rounds_of_an_earlier_version_become_prunable_after_the_upgrade(rules_ve
         assert_pruned_history(network, "gateway-0", prune_history(network))
 
 
+def test_round_that_proves_the_tenants_outlasts_pruning_and_a_backfill(network):
+    store_tenant(network.cluster, keys=[FIRST])
+    tables = network.cluster.read_tables("gateway-1")
+    number = tables.records.rows[TENANTS_RECORD_KEY].version
+    expected = tables.read_public_round(number), tables.rounds[number - 1]
+    prune_history(network)
+    network.replace_disk("gateway-0")
+    wait_for_backfill(network, "gateway-0")
+    for name in ARCHIVES:
+        tables = network.cluster.read_tables(name)
+        assert (tables.read_public_round(number), tables.rounds[number - 1]) == expected
+        assert tables.rounds.get(number + 1) is None
+
+
 def test_signers_prune_too_with_two_archives():
     with start_network(gateway_count=2) as network:
         reply = prune_history(network, ["gateway-0", "gateway-1", "signer-0", "signer-4"])
@@ -110,8 +126,6 @@ def test_empty_archive_backfills_from_one_honest_peer_after_pruning(network, mon
     """The others alter the epoch records, which no remaining header covers."""
 
     def filter_frame(source, destination, frame):
-        if destination.name == "gateway-0" and read_message_type(frame) in ("Pages", "CheckpointOffer", "Unavailable"):
-            seen.append((round(network.loop.now_s,2), source.name, read_message_type(frame), len(frame)))
         if source.name != "gateway-2" and read_message_type(frame) == "Pages":
             pages = msgspec.msgpack.decode(frame[4:], type=Response).pages
             if len(pages) > 1 and pages[0] == first_record:
@@ -119,7 +133,6 @@ def test_empty_archive_backfills_from_one_honest_peer_after_pruning(network, mon
                 frame = encode_message(Pages([pages[0], pages[0], *pages[2:]]))
         return [(frame, 0.0)]
 
-    seen = []
     reply, liar_names = prune_history(network), set()
     tables = network.cluster.read_tables("gateway-1")
     first_record = msgspec.msgpack.encode(tables.epochs[0])
@@ -134,8 +147,7 @@ def test_empty_archive_backfills_from_one_honest_peer_after_pruning(network, mon
     block_fallback(network, "gateway-0")
     network.replace_disk("gateway-0")
     wait_for_backfill(network, "gateway-0")
-    print(liar_names, seen)
-    assert "gateway-1" in liar_names
+    assert len(liar_names) >= 5
     assert dict(network.cluster.read_tables("gateway-0").epochs.scan(range(2))) == dict(
         tables.epochs.scan(range(2))
     )

@@ -6,13 +6,17 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
+from msgspec.msgpack import encode
 
 from tests.support.disks import flip_byte, move_all_payloads, read_all_files
 from venire.ledger import payload_table
+from venire.ledger.keys import KeyBatch
 from venire.ledger.rocks import RocksStore
 from venire.ledger.schema import HistoryStart, Tables
 from venire.replica import backup_files
-from venire.replica.backup import BackupError, copy_verified_store, write_backup
+from venire.replica.backup import BackupError, copy_verified_store, restore_key_set, write_backup
+from venire.replica.keys.database import KeyDatabase
+from venire.replica.keys.store import KeyStore
 
 PAYLOAD_SIZE_BYTES = 32 * 1024
 FILE_PAYLOAD_COUNT = 8
@@ -161,6 +165,35 @@ async def test_report_names_the_checkpoint_of_a_store_without_earlier_rounds(run
     tables.history_start[0] = HistoryStart(round=7)
     tables.buffer.flush()
     assert (await running.back_up("second")).checkpoint_round == 7
+
+
+async def test_backup_of_a_pruned_store_has_a_key_set_that_reaches_its_rounds(running, tmp_path):
+    def bind_key(position):
+        key_store.commit_batches([KeyBatch(position, [position.to_bytes(16)])], position, False)
+        key_store.save_state([])
+        database.start_flush().result()
+
+    (tmp_path / "keys").mkdir()
+    with closing(database := KeyDatabase(tmp_path / "keys")):
+        (key_store := KeyStore(database, b"network")).open(0)
+        bind_key(5)
+        running.store.write(
+            {Tables(running.store).history_start.encode_key(0): encode(HistoryStart(7, 9))}
+        )
+        with pytest.raises(BackupError, match="key set ends at key_position=5"):
+            await running.back_up("first")
+        bind_key(9)
+        await running.back_up("first")
+        bind_key(12)
+        await running.back_up("second")
+    restore_key_set(tmp_path / "backups/second", tmp_path / "restored")
+    with closing(database := KeyDatabase(tmp_path / "restored")):
+        assert (key_store := KeyStore(database, b"network")).open(20).position == 12
+        batch = KeyBatch(20, [position.to_bytes(16) for position in (5, 6, 9, 12)])
+        assert key_store.find_stored_masks([batch]) == [0b1101]
+    flip_byte(min(tmp_path.glob("backups/second/keys/*.sst")))
+    with pytest.raises(BackupError, match="differ from their checksums"):
+        restore_key_set(tmp_path / "backups/second", tmp_path / "restored")
 
 
 async def test_backup_restores_after_a_power_loss(running, tmp_path, monkeypatch):

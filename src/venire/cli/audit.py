@@ -51,7 +51,8 @@ def command(
     from venire.protocol.policy import decode_genesis
 
     genesis = decode_genesis(genesis_path.read_bytes())
-    round_count = public_log.read_manifest(log_directory).round
+    manifest = public_log.read_manifest(log_directory)
+    round_count = manifest.round
     with ExitStack() as stack:
         if state_directory is None and round_count < _MIN_SAVED_ROUND_COUNT:
             state_directory = Path(stack.enter_context(TemporaryDirectory(prefix="venire-audit-")))
@@ -76,7 +77,10 @@ def command(
         f"{counters.certified_count} certified, {counters.refused_count} refused, "
         f"{report.pending_count} pending"
     )
-    if report.last_complete_round < header.round:
+    if manifest.checkpoint_round:
+        click.echo(f"Pruned       through round {manifest.checkpoint_round}, which is not audited")
+        outcomes = "not audited; that needs an export that began before the pruning"
+    elif report.last_complete_round < header.round:
         outcomes = (
             f"not audited after round {report.last_complete_round}; "
             "that needs a new export with an auditor's key"
@@ -92,5 +96,6 @@ def command(
         f"Requests     {outcomes}\n"
         f"Committees   at most {SEGMENT_COUNT * counters.commit_count} drawn\n"
         f"Nodes        {header.roster_size} in the roster, {counters.eviction_count} evicted\n"
-        f"The audit passed: {header.round} rounds and {header.epoch + 1} epochs."
+        f"The audit passed: {header.round - manifest.checkpoint_round} rounds "
+        f"and {header.epoch + 1} epochs."
     )

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from venire.client import public_log
 from venire.client.config import parse_gateway_url, require_private_transport
 from venire.client.endpoint import Endpoint, create_session
-from venire.client.errors import GatewayError, UnavailableError
+from venire.client.errors import GatewayError, PrunedError, UnavailableError
 from venire.client.failover import compute_backoff_s
 from venire.client.public_log import (
     EPOCHS,
@@ -27,7 +27,7 @@ from venire.client.public_log import (
     format_page_name,
 )
 from venire.files import create_directory, write_file_atomically
-from venire.protocol.api import LogHead
+from venire.protocol.api import MAX_LOG_PAGE_SIZE, CheckpointPart, LogHead
 from venire.protocol.epochs import list_required_epochs
 from venire.runtime import cancel_tasks, run_together
 
@@ -141,11 +141,52 @@ async def _update_export(
             await export_pages(EPOCHS, chunk)
             manifest = write_manifest(replace(manifest, epoch=max(manifest.epoch, chunk[-1][-1])))
         last_round = head.round if include_rounds else 0
-        pages = _iterate_missing_pages(output_directory, ROUNDS, last_round, previous.round)
-        while chunk := list(islice(pages, _PAGES_PER_MANIFEST)):
-            await export_pages(ROUNDS, chunk, is_unredacted=bool(auditor_key))
-            manifest = write_manifest(replace(manifest, round=max(manifest.round, chunk[-1][-1])))
+        while True:
+            pages = _iterate_missing_pages(
+                output_directory, ROUNDS, last_round, manifest.round, manifest.checkpoint_round + 1
+            )
+            try:
+                while chunk := list(islice(pages, _PAGES_PER_MANIFEST)):
+                    await export_pages(ROUNDS, chunk, is_unredacted=bool(auditor_key))
+                    number = max(manifest.round, chunk[-1][-1])
+                    manifest = write_manifest(replace(manifest, round=number))
+                break
+            except PrunedError as error:
+                if manifest.round:
+                    raise PublicLogError(
+                        f"{output_directory} lacks a round that is now pruned ({error}); "
+                        "export into a new directory"
+                    ) from error
+                number = await _export_checkpoint(
+                    endpoints, output_directory, manifest.checkpoint_round + 1, file_mode=mode
+                )
+                manifest = write_manifest(replace(manifest, checkpoint_round=number))
     return write_manifest(replace(manifest, is_current=head.is_current))
+
+
+async def _export_checkpoint(
+    endpoints: list[Endpoint], output_directory: Path, min_round: int, *, file_mode: int
+) -> int:
+    """Return the round of the checkpoint at which the first responding gateway's log starts."""
+    errors = []
+    for endpoint in endpoints:
+        parts: list[CheckpointPart] = []
+        try:
+            while not parts or len(parts) < parts[0].part_count:
+                path = f"/v1/log/checkpoint?first={len(parts)}&count={MAX_LOG_PAGE_SIZE}"
+                lines = [line async for line in endpoint.stream_lines(path)]
+                parts += (endpoint.decode_value(line, CheckpointPart) for line in lines)
+                if not lines or not min_round <= parts[0].round == parts[-1].round:
+                    raise UnavailableError(f"{endpoint.url} has no checkpoint from {min_round=}")
+        except GatewayError as error:
+            errors.append(str(error))
+            continue
+        content = msgspec.json.Encoder().encode_lines(parts)
+        write_file_atomically(
+            output_directory / public_log.CHECKPOINT_NAME, content, mode=file_mode
+        )
+        return parts[0].round
+    raise UnavailableError("; ".join(errors))
 
 
 def _list_required_pages(
@@ -168,12 +209,16 @@ def _list_required_pages(
 
 
 def _iterate_missing_pages(
-    output_directory: Path, series: Series[Any], last_number: int, last_exported_number: int
+    output_directory: Path,
+    series: Series[Any],
+    last_number: int,
+    last_exported_number: int,
+    first_number: int = 0,
 ) -> Iterator[range]:
     names = set()
     with suppress(FileNotFoundError):
         names = {entry.name for entry in os.scandir(output_directory / series.name)}
-    for numbers in series.iterate_pages(last_number):
+    for numbers in series.iterate_pages(last_number, from_number=first_number):
         if numbers[-1] > last_exported_number or format_page_name(numbers.start) not in names:
             yield numbers
 
@@ -221,9 +266,10 @@ async def _export_pages(
                     lines += await _fetch_lines(
                         endpoint, series, numbers[len(lines) :], is_unredacted
                     )
-                except (UnavailableError, PublicLogError) as error:
+                except (UnavailableError, PublicLogError, PrunedError) as error:
                     failure_count += 1
-                    if failure_count == _ATTEMPTS_PER_GATEWAY * len(endpoints):
+                    attempt_count = 1 if isinstance(error, PrunedError) else _ATTEMPTS_PER_GATEWAY
+                    if failure_count >= attempt_count * len(endpoints):
                         raise
                     endpoint_index += 1
                     await asyncio.sleep(compute_backoff_s(error, failure_count))

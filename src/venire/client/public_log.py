@@ -2,6 +2,7 @@
 
 manifest.json         the version, the network, and the last round and epoch
 rounds/<N>.jsonl      rounds from N, one per line
+checkpoint.jsonl      the state before the first round, if the earlier ones were pruned
 epochs/<N>.jsonl      epoch records from the checkpoint N, one per line
 """
 
@@ -13,7 +14,7 @@ from typing import Final, Generic, Literal, TypeVar
 
 import msgspec
 
-from venire.protocol.api import MAX_LOG_PAGE_SIZE
+from venire.protocol.api import MAX_LOG_PAGE_SIZE, CheckpointPart
 from venire.protocol.encoding import Hash, Record, Uint
 from venire.protocol.entries import PublicRound
 from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord
@@ -25,6 +26,7 @@ from venire.protocol.verifier import Verifier
 Value = TypeVar("Value")
 
 MANIFEST_NAME: Final = "manifest.json"
+CHECKPOINT_NAME: Final = "checkpoint.jsonl"
 
 
 class PublicLogError(VerificationError):
@@ -40,6 +42,8 @@ class LogManifest(Record, frozen=True, kw_only=True, omit_defaults=True):
     is_current: bool
     # Whether an auditor's key was used.
     has_request_keys: bool = False
+    # The gateways had pruned the rounds through this one.
+    checkpoint_round: Uint = 0
 
 
 def format_page_name(page_start: int) -> str:
@@ -92,7 +96,8 @@ def read_manifest(log_directory: Path) -> LogManifest:
 
 def iterate_rounds(log_directory: Path, *, first_round: int = 1) -> Iterator[PublicRound]:
     """Yield every round through the manifest's, without verifying signatures or hashes."""
-    last_round = read_manifest(log_directory).round
+    manifest = read_manifest(log_directory)
+    last_round, first_round = manifest.round, max(first_round, manifest.checkpoint_round + 1)
     for numbers in ROUNDS.iterate_pages(last_round, from_number=first_round):
         path = ROUNDS.get_page_path(log_directory, numbers.start)
         lines = read_page(path)
@@ -101,6 +106,15 @@ def iterate_rounds(log_directory: Path, *, first_round: int = 1) -> Iterator[Pub
         for number, line in zip(numbers, lines, strict=False):
             if number >= first_round:
                 yield ROUNDS.decode_record(line, number, path)
+
+
+def read_checkpoint(log_directory: Path) -> list[bytes]:
+    """Return the data of each part, or none if the export starts at round 1."""
+    if not read_manifest(log_directory).checkpoint_round:
+        return []
+    if not (lines := read_page(path := log_directory / CHECKPOINT_NAME)):
+        raise PublicLogError(f"{path} is missing; export the log into a new directory")
+    return [_decode_json(line, CheckpointPart, path).data for line in lines]
 
 
 def create_epoch_loader(log_directory: Path) -> Callable[[int], EpochRecord | None]:

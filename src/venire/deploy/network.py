@@ -15,7 +15,7 @@ from typing import Any, Final, TypeVar
 import msgspec
 
 from venire.client.endpoint import Endpoint, create_session
-from venire.client.errors import ConflictError, GatewayError, UnavailableError
+from venire.client.errors import ConflictError, GatewayError, PrunedError, UnavailableError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.status import fetch_statuses
@@ -107,7 +107,14 @@ class RemoteNetwork:
     def _fetch_rules_version(self, round_number: int) -> int:
         if round_number == 0:
             return self.genesis.policy.rules_version
-        return self.fetch_header(round_number).rules_version
+
+        async def fetch_version(endpoint: Endpoint) -> int:
+            try:
+                return (await self._fetch_header(endpoint, round_number)).rules_version
+            except PrunedError:
+                return 4  # Earlier versions delete no round.
+
+        return self._call_gateways(fetch_version)
 
     def fetch_header(self, round_number: int) -> Header:
         return self._call_gateways(partial(self._fetch_header, round_number=round_number))
@@ -172,8 +179,11 @@ class RemoteNetwork:
             low, high = 0, latest.round
             while low < high:
                 middle = (low + high + 1) // 2
-                header = await self._fetch_header(endpoint, middle)
-                if header.time_ms <= latest.time_ms - age_s * 1000:
+                try:
+                    time_ms = (await self._fetch_header(endpoint, middle)).time_ms
+                except PrunedError:
+                    time_ms = 0
+                if time_ms <= latest.time_ms - age_s * 1000:
                     low = middle
                 else:
                     high = middle - 1
@@ -289,9 +299,14 @@ class RemoteNetwork:
     async def _verify_inclusion(
         self, endpoint: Endpoint, entry: ChangeTenants, round_number: int
     ) -> None:
-        previous = await self._fetch_header(endpoint, round_number - 1)
+        try:
+            previous = await self._fetch_header(endpoint, round_number - 1)
+        except PrunedError:  # The signed header after it authenticates this one.
+            path = f"/v1/log/headers?first={round_number - 1}&count=1"
+            previous = await endpoint.fetch_value(path, Header)
         signed = await self._fetch_round(endpoint, round_number)
-        if not has_valid_entry(signed, entry, previous=previous):
+        is_chained = signed.header.previous_hash == previous.compute_hash()
+        if not (is_chained and has_valid_entry(signed, entry, previous=previous)):
             raise VerificationError(f"{endpoint.url} named round {round_number} for other tenants")
 
     async def _fetch_header(self, endpoint: Endpoint, round_number: int) -> Header:

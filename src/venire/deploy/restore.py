@@ -9,8 +9,8 @@ from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore, list_store_files, lock_directory, move_store_files
 from venire.protocol.policy import decode_genesis
-from venire.replica.backup import copy_verified_store
-from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.backup import copy_verified_store, restore_key_set
+from venire.replica.config import KEYS_DIRECTORY_NAME, RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.recovery import delete_incomplete_restore
 
 
@@ -18,6 +18,7 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path) -> int:
     """Copy the backup into an empty data directory, and return the backup's last round."""
     source = backup_directory / STORE_DIRECTORY_NAME
     destination = config.data_directory / STORE_DIRECTORY_NAME
+    key_directory = config.data_directory / KEYS_DIRECTORY_NAME
     if not (source / "CURRENT").is_file():
         raise DeploymentError(f"{backup_directory} is not a backup: it has no database")
     genesis = decode_genesis(config.genesis_path.read_bytes())
@@ -36,6 +37,9 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path) -> int:
             last_round = Ledger(genesis, store).header.round
             store.sync()
         transfer_to_owner([*copy.rglob("*"), copy], config.data_directory)
+        restore_key_set(backup_directory, key_directory)
+        if key_directory.exists():
+            transfer_to_owner([*key_directory.rglob("*"), key_directory], config.data_directory)
         if is_existing:
             move_store_files(copy, destination, store_directory=destination)
         else:

@@ -16,7 +16,7 @@ from venire.tenancy.tenants import Tenant
 
 logger = logging.getLogger(__name__)
 
-LogKind: TypeAlias = Literal["rounds", "epochs", "evictions"]
+LogKind: TypeAlias = Literal["rounds", "headers", "epochs", "evictions", "checkpoint"]
 
 _ERROR_TYPES: Final = {
     error_type.http_status: error_type

@@ -13,7 +13,7 @@ from typing import Any, Final
 import msgspec
 
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
-from venire.ledger.schema import Checkpoint, EpochsHash, HistoryStart, Tables
+from venire.ledger.schema import TENANTS_RECORD_KEY, Checkpoint, EpochsHash, HistoryStart, Tables
 from venire.ledger.store import NullStore, Table
 from venire.protocol.encoding import hash_fields
 from venire.protocol.epochs import list_required_epochs
@@ -56,6 +56,19 @@ def hash_page(page: bytes) -> bytes:
 def decode_page(page: bytes) -> dict[bytes, bytes]:
     """A manifest is a page too. It maps the name of each other page to that page's hash."""
     return _PAGE_DECODER.decode(page)
+
+
+def select_public_pages(manifest: bytes) -> dict[bytes, bytes]:
+    """Return the hash of each page that names no request and no tenant, by the page's name."""
+    tables = Tables(NullStore())
+    private: list[Table[Any]] = [tables.entries, tables.open_accepts, tables.pending_masks]
+    prefixes = [table.encode_key(b"") for table in (*private, tables.voids, tables.records.table)]
+    return {
+        name: page_hash
+        for name, page_hash in decode_page(manifest).items()
+        # The page of the tenants' round has a longer name than that of the other rounds.
+        if name[:1] not in prefixes and not (name[1:] and name[:1] == tables.rounds.encode_key(b""))
+    }
 
 
 def open_pages(pages: Iterable[bytes]) -> tuple[Tables, Header]:
@@ -227,7 +240,7 @@ class Checkpoints:
         """Each has its own copy of the pages, so one range of keys deletes it."""
         tables, row, size_bytes = self._tables, self.rows[round_number], 0
         for page_hash in (row.manifest_hash, *self._read_manifest(row).values()):
-            page = tables.checkpoint_pages.get(page_hash) or b""  # An audit lacks private pages.
+            page = tables.checkpoint_pages[page_hash]
             tables.retained_pages[round_number.to_bytes(8) + page_hash] = page
             size_bytes += len(page)
         tables.retained_checkpoints[round_number] = row
@@ -237,14 +250,30 @@ class Checkpoints:
         self, header: Header, open_positions: list[int], first_epoch: int
     ) -> Iterator[tuple[bytes, Callable[[], dict[bytes, bytes]]]]:
         """Each of these is encoded only for its first checkpoint. Its rows may be dropped later."""
-        tables = self._tables
+        tables, signed_rounds = self._tables, []
+        if record := tables.records.rows.get(TENANTS_RECORD_KEY):
+            # The operator accepts the tenants only with the signed round that changed them.
+            yield (
+                tables.rounds.encode_key(record.version),
+                partial(self._encode_round, record.version),
+            )
+            if record.version not in list_signed_rounds(header.round):
+                signed_rounds.append(record.version)
         groups: list[tuple[Table[Any], Iterable[int]]] = [
+            # An installed range has its signatures in the main buffer.
+            (Table(tables.buffer, tables.signatures.encode_key(b""), bytes), signed_rounds),
             (tables.entries, open_positions),
             (tables.epochs, range(list_required_epochs(first_epoch).start, header.epoch + 1)),
         ]
         for table, numbers in groups:
             for number in numbers:
                 yield table.encode_key(number), partial(_encode_rows, table, [number])
+
+    def _encode_round(self, round_number: int) -> dict[bytes, bytes]:
+        tables, numbers = self._tables, (round_number - 1, round_number)
+        start, stop = (tables.rounds[number].header.log_position + 1 for number in numbers)
+        entry_keys = tables.entries.list_keys(range(start, stop))
+        return _encode_rows(tables.rounds, numbers) | _encode_rows(tables.entries, entry_keys)
 
     def _iterate_changed_pages(
         self, previous: Mapping[bytes, bytes]

@@ -5,10 +5,11 @@ The key set and the epoch records remain. Each function can be repeated after a 
 
 from collections.abc import Iterator
 from itertools import islice
-from typing import Final
+from typing import Any, Final
 
 from venire.ledger.checkpoints import list_signed_rounds
-from venire.ledger.schema import HistoryStart, Tables
+from venire.ledger.schema import TENANTS_RECORD_KEY, HistoryStart, Tables
+from venire.ledger.store import Table
 from venire.protocol.entries import Accept
 
 KeyRange = tuple[bytes, bytes]
@@ -19,10 +20,26 @@ _ENTRIES_PER_STEP: Final = 256
 
 
 def list_deleted_ranges(tables: Tables, start: HistoryStart) -> list[KeyRange]:
-    """Return the ranges of all tables but `outcomes`, whose rows are found by the entries."""
-    stop_position = start.log_position + 1
+    """Return the ranges of all tables but `outcomes`, whose rows are found by the entries.
+
+    The round of the latest change of the tenants remains, as the proof of that change.
+    """
+    stop_position, kept_numbers = start.log_position + 1, {}
+    if record := tables.records.rows.get(TENANTS_RECORD_KEY):
+        number = record.version
+        first, last = (tables.rounds[item].header.log_position for item in (number - 1, number))
+        kept_numbers = {
+            tables.rounds.encode_key(b""): range(number - 1, number + 1),
+            tables.signatures.encode_key(b""): range(number, number + 1),
+            tables.entries.encode_key(b""): range(first + 1, last + 1),
+        }
+
+    def split_range(table: Table[Any], stop: int) -> list[range]:
+        kept = kept_numbers.get(table.encode_key(b""), range(stop, stop))
+        return [range(1, min(kept.start, stop)), range(kept.stop, stop)]
+
     return [
-        (table.encode_key(1), table.encode_key(max(stop, 1)))
+        (table.encode_key(numbers.start), table.encode_key(numbers.stop))
         for table, stop in (
             (tables.payloads, stop_position),
             (tables.rounds, start.first_draw_round),
@@ -40,6 +57,8 @@ def list_deleted_ranges(tables: Tables, start: HistoryStart) -> list[KeyRange]:
             (tables.retained_pages, start.round),
             (tables.entries, start.first_entry_position),
         )
+        for numbers in split_range(table, stop)
+        if numbers
     ]
 
 

@@ -219,7 +219,7 @@ def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | Non
     return directory
 
 
-def _find_unverified_tables(paths: list[Path]) -> list[str]:
+def find_unverified_tables(paths: list[Path]) -> list[str]:
     """Read every block of the table files, and return the names of those that need another check.
 
     rocksdict cannot read a single file. But a repair reads each, and sets aside the damaged ones
@@ -555,7 +555,7 @@ class RocksStore:
             tables = {Path(file["name"]).name: file for file in self._database.live_files()}
             for chunk in split_chunks(relative_paths, _FILES_PER_VERIFICATION):
                 paths = [self._directory / name for name in chunk if name in tables]
-                for name in _find_unverified_tables(paths):
+                for name in find_unverified_tables(paths):
                     start, stop = tables[name]["start_key"], tables[name]["end_key"] + b"\x00"
                     for family in self._families.values():
                         for _ in self._scan_family(family, start, stop):

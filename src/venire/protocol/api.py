@@ -158,6 +158,15 @@ class Policies(Struct, frozen=True, kw_only=True):
     in_force: Policy
 
 
+class CheckpointPart(Struct, frozen=True):
+    """A line of the checkpoint at which a pruned history starts."""
+
+    round: Uint
+    part_count: Uint
+    # The first is the manifest with its proof, and each other one a page without requests.
+    data: bytes
+
+
 class EvictionProof(Struct, frozen=True, kw_only=True):
     """An `Evict` entry and the `Settle` entry whose quorum contradicts it."""
 

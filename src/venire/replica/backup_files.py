@@ -8,10 +8,11 @@ import asyncio
 import hashlib
 import os
 import shutil
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Final, Literal, NamedTuple, TypeAlias
+from typing import Final, Literal, NamedTuple, Protocol, TypeAlias
 
 from msgspec import Struct
 
@@ -23,7 +24,7 @@ from venire.files import (
     write_file_atomically,
 )
 from venire.ledger import payload_table
-from venire.ledger.rocks import RocksStore, lock_directory
+from venire.ledger.rocks import lock_directory
 from venire.ledger.store_errors import CorruptStoreError, StoreError
 from venire.replica.config import STORE_DIRECTORY_NAME
 from venire.runtime import split_chunks
@@ -44,10 +45,12 @@ class Manifest(Struct, frozen=True, forbid_unknown_fields=True):
     version: Literal[2, 3]
     # By relative path, the SHA-256 of each file of the store, in hex.
     checksums: dict[str, str]
+    # From version 3, the same for the key set, which a pruned store cannot rebuild.
+    key_checksums: dict[str, str] = {}
 
 
 class EarlierBackup(NamedTuple):
-    store_directory: Path
+    directory: Path
     manifest: Manifest
 
 
@@ -65,7 +68,7 @@ def find_latest_backup(parent_directory: Path, source: str) -> EarlierBackup | N
     ]
     for path in sorted(filter(Path.exists, paths), key=os.path.getmtime, reverse=True):
         with suppress(InvalidFileError):
-            return EarlierBackup(path.with_name(STORE_DIRECTORY_NAME), read_json(path, Manifest))
+            return EarlierBackup(path.parent, read_json(path, Manifest))
     return None
 
 
@@ -81,8 +84,8 @@ def resume_incomplete_backup(output_directory: Path, source: str, *, is_full: bo
             if not _has_source(path, source) or (path != directory and directory.exists()):
                 shutil.rmtree(path)
                 continue
-            for name in list_data_files(path / STORE_DIRECTORY_NAME) if is_full else ():
-                if (file_path := path / STORE_DIRECTORY_NAME / name).stat().st_nlink > 1:
+            for file_path in filter(Path.is_file, list(path.rglob("*"))) if is_full else ():
+                if file_path.stat().st_nlink > 1:
                     file_path.unlink()
             path.rename(directory)
     with lock_directory(directory):
@@ -130,16 +133,32 @@ def copy_directory(source_directory: Path, output_directory: Path) -> dict[str, 
     return checksums
 
 
+class DatabaseFiles(Protocol):
+    def list_file_sizes(self) -> dict[str, int]: ...
+
+    def verify_files(self, relative_paths: Sequence[str], /) -> Iterator[str]: ...
+
+
 class StoreCopy:
     def __init__(
-        self, source_directory: Path, backup_directory: Path, earlier: EarlierBackup | None
+        self,
+        source_directory: Path,
+        backup_directory: Path,
+        earlier: EarlierBackup | None,
+        *,
+        name: str = STORE_DIRECTORY_NAME,
     ) -> None:
-        self._source_directory = source_directory
-        self.directory = backup_directory / STORE_DIRECTORY_NAME
-        for directory in (self.directory, self.directory / payload_table.DIRECTORY_NAME):
+        """`name` is that of the copy's directory: STORE_DIRECTORY_NAME or KEYS_DIRECTORY_NAME."""
+        self._source_directory, self.directory = source_directory, backup_directory / name
+        self._directories = [self.directory]
+        earlier_directory, manifest = earlier or (backup_directory, Manifest(3, {}))
+        self._earlier_checksums = manifest.key_checksums
+        if name == STORE_DIRECTORY_NAME:
+            self._directories.append(self.directory / payload_table.DIRECTORY_NAME)
+            self._earlier_checksums = manifest.checksums
+        for directory in self._directories:
             create_directory(directory, mode=0o700)
-        self._earlier_directory, manifest = earlier or (self.directory, Manifest(3, {}))
-        self._earlier_checksums = manifest.checksums
+        self._earlier_directory = earlier_directory / name
         self._earlier_versions = list_data_files(self._earlier_directory) if earlier else {}
         self._versions = list_data_files(self.directory)
         # Those of the files in `_versions` whose content has been verified.
@@ -215,8 +234,11 @@ class StoreCopy:
         with suppress(FileNotFoundError):  # A new one has just replaced it.
             _copy_file(self._source_directory / name, self.directory / name)
 
-    async def verify_files(self, store: RocksStore) -> Manifest:
-        """Delete the files that `store`, the opened copy, does not use, and read the new ones."""
+    async def verify_files(self, store: DatabaseFiles) -> dict[str, str]:
+        """Delete the files that `store`, the opened copy, does not use, and read the new ones.
+
+        Return the checksum of each file.
+        """
         sizes_bytes = store.list_file_sizes()
         for name in self._versions.keys() - sizes_bytes.keys():
             self._delete_file(name)
@@ -226,7 +248,7 @@ class StoreCopy:
         for name in store.verify_files(sorted(sizes_bytes.keys() - self._checksums.keys())):
             self._checksums[name] = _compute_checksum(self.directory / name)
             await asyncio.sleep(0)
-        for directory in (self.directory / payload_table.DIRECTORY_NAME, self.directory):
+        for directory in reversed(self._directories):
             sync_directory(directory)
         checksums = {}
         for path in self.directory.iterdir():
@@ -234,4 +256,4 @@ class StoreCopy:
                 # rocksdict writes its settings even into a read-only database, without an fsync.
                 _sync_file(path)
                 checksums[path.name] = _compute_checksum(path)
-        return Manifest(3, checksums | self._checksums)
+        return checksums | self._checksums

@@ -63,9 +63,17 @@ async def delete_old_rounds(
 
 async def _delete_rows(replica: _Replica, start: HistoryStart, *, has_outcome_index: bool) -> None:
     store, tables = replica.store, replica.ledger.tables
-    *ranges, entry_range = list_deleted_ranges(tables, start)
+    ranges, entry_prefix = list_deleted_ranges(tables, start), tables.entries.encode_key(b"")
+    entry_ranges = [item for item in ranges if item[0].startswith(entry_prefix)]
     for key_range in ranges:
-        store.delete_range(*key_range)
+        if key_range not in entry_ranges:
+            store.delete_range(*key_range)
+
+    def delete_entries(stop_position: int) -> None:
+        for first_key, stop in entry_ranges:
+            if first_key < (stop := min(stop, tables.entries.encode_key(stop_position))):
+                store.delete_range(first_key, stop)
+
     replica.ledger.erasures.needs_purge = True
     outcome_range = tables.outcomes.encode_key(b""), tables.outcomes.encode_key(b"\xff" * 33)
     if has_outcome_index:
@@ -73,7 +81,7 @@ async def _delete_rows(replica: _Replica, start: HistoryStart, *, has_outcome_in
         for step_count, (position, count) in enumerate(delete_outcome_rows(tables, start), 1):
             key_count += count
             if step_count % _STEPS_PER_RANGE_DELETION == 0:
-                store.delete_range(entry_range[0], tables.entries.encode_key(position))
+                delete_entries(position)
             await asyncio.sleep(_STEP_INTERVAL_S)
         # This rewrites every outcome row. Fewer tombstones are left to RocksDB's own compactions.
         if 4 * key_count >= store.estimate_row_count(outcome_range[0]) + 1:
@@ -84,5 +92,5 @@ async def _delete_rows(replica: _Replica, start: HistoryStart, *, has_outcome_in
     ):
         store.delete_range(*outcome_range)
         ranges.append(outcome_range)
-    store.delete_range(*entry_range)
-    await store.compact_in_thread([*ranges, entry_range])
+    delete_entries(start.first_entry_position)
+    await store.compact_in_thread(ranges)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from venire.ledger.ledger import Ledger
 from venire.protocol import entries
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import compute_commitment_leaf
@@ -19,6 +20,12 @@ class DrawChecker:
         self._highest_readings_ms: dict[bytes, int] = {}
         # The commits charged to the second of the previous header.
         self._charged_count = 0
+
+    def adopt_state(self, ledger: Ledger) -> None:
+        """Continue from a checkpoint that `ledger` has just installed."""
+        self._previous, self._previous_policy = ledger.header, ledger.membership.epoch.policy
+        readings = ledger.tables.clocks.rows.items()
+        self._highest_readings_ms = {key: reading.time_ms for key, reading in readings}
 
     def check_round(
         self,

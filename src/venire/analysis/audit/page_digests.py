@@ -44,10 +44,15 @@ def _hash_content(pages: list[tuple[Path, range]]) -> bytes:
 
 
 def extend_digests(
-    digests: list[PageDigest], log_directory: Path, series: Series[Any], last_number: int
+    digests: list[PageDigest],
+    log_directory: Path,
+    series: Series[Any],
+    last_number: int,
+    *,
+    first_number: int = 0,
 ) -> list[PageDigest]:
     """Return digests of the records through `last_number`. `digests` cover the first of them."""
-    extended, number = digests[:-1], digests[-1].first_number if digests else series.first_number
+    extended, number = digests[:-1], digests[-1].first_number if digests else first_number
     while number <= last_number:
         pages = _list_pages(log_directory, series, number, last_number)
         stop = pages[-1][1].stop

@@ -5,7 +5,7 @@ the ledger itself, which a replay would only reproduce.
 """
 
 import multiprocessing
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing, nullcontext
 from pathlib import Path
@@ -17,6 +17,7 @@ from msgspec.structs import asdict, replace
 
 from venire.analysis.audit.chain import can_authenticate, check_order, is_redacted
 from venire.analysis.audit.checker_state import load_attributes, save_attributes
+from venire.analysis.audit.checkpoint import install_public_checkpoint
 from venire.analysis.audit.draws import DrawChecker
 from venire.analysis.audit.errors import AuditError
 from venire.analysis.audit.jobs import JobQueue, Verdict
@@ -59,8 +60,11 @@ def audit_log(
     *,
     process_count: int,
     state_directory: Path | None = None,
+    checkpoint_parts: Sequence[bytes] = (),
 ) -> AuditReport:
-    """Raise AuditError unless `rounds` is a valid history from round 1.
+    """Raise AuditError unless `rounds` is a valid history from round 1 or from the checkpoint.
+
+    A checkpoint lacks the requests, so no outcome after it is audited.
 
     State that grows with the history is kept in `state_directory`, or else in a temporary one.
     If a call has returned, another can continue from that state with the next round.
@@ -77,6 +81,8 @@ def audit_log(
         ExitStack() as stack,
     ):
         ledger = PublicLedger(genesis, deferred_store := DeferredStore(ledger_store))
+        if is_at_checkpoint := bool(checkpoint_parts and not ledger.header.round):
+            install_public_checkpoint(ledger, checkpoint_parts)
         key_set = stack.enter_context(closing(LocalKeySet(ledger, state_directory / "keys")))
         jobs = JobQueue(
             genesis.beacon_key,
@@ -88,6 +94,8 @@ def audit_log(
         )
         auditor = _Auditor(ledger, key_set, jobs, WriteBuffer(checker_store), load_epoch_record)
         auditor.load_state(state_directory)
+        if is_at_checkpoint:
+            auditor.adopt_checkpoint()
         for public_round in rounds:
             try:
                 auditor.check_round(public_round)
@@ -142,6 +150,10 @@ class _Auditor:
     def load_state(self, directory: Path) -> None:
         for name, item in self._saved_objects.items():
             load_attributes(item, directory / name)
+
+    def adopt_checkpoint(self) -> None:
+        self._roster.adopt_state(self._ledger)
+        self._draws.adopt_state(self._ledger)
 
     def save_state(self, directory: Path) -> None:
         for name, item in self._saved_objects.items():

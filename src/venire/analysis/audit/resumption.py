@@ -22,6 +22,7 @@ from venire.errors import VenireError
 from venire.files import read_json, sync_directory, write_json
 from venire.ledger.rocks import link_store, lock_directory
 from venire.ledger.store_errors import CorruptStoreError
+from venire.protocol.encoding import hash_fields
 from venire.protocol.entries import PublicRound
 from venire.protocol.errors import VerificationError
 from venire.protocol.policy import Genesis
@@ -39,6 +40,7 @@ class AuditStateError(VenireError):
 class _Progress(Struct, frozen=True):
     release: str
     network_id: bytes
+    checkpoint_hash: bytes = b""
     part_number: int = 0
     round_digests: list[PageDigest] = []
     epoch_digests: list[PageDigest] = []
@@ -58,7 +60,8 @@ def audit_export(
     """Return the report, and the number of rounds that an earlier audit has checked."""
     if state_directory.resolve().is_relative_to(log_directory.resolve()):
         raise AuditStateError(f"{state_directory} must lie outside the export, which is untrusted")
-    last_round = public_log.read_manifest(log_directory).round
+    manifest = public_log.read_manifest(log_directory)
+    last_round, checkpoint_parts = manifest.round, public_log.read_checkpoint(log_directory)
 
     def iterate_part(first_round: int) -> Iterator[PublicRound]:
         end_time_s = time.monotonic() + _PART_DURATION_S
@@ -80,13 +83,18 @@ def audit_export(
                     public_log.create_epoch_loader(log_directory),
                     process_count=process_count,
                     state_directory=directory,
+                    checkpoint_parts=checkpoint_parts,
                 )
                 header = report.last_header
                 next_progress = replace(
                     progress,
                     part_number=progress.part_number + 1,
                     round_digests=extend_digests(
-                        progress.round_digests, log_directory, ROUNDS, header.round
+                        progress.round_digests,
+                        log_directory,
+                        ROUNDS,
+                        header.round,
+                        first_number=manifest.checkpoint_round + 1,
                     ),
                     epoch_digests=extend_digests(
                         progress.epoch_digests, log_directory, EPOCHS, header.epoch
@@ -109,12 +117,15 @@ def _read_progress(
     state_directory: Path, log_directory: Path, genesis: Genesis, last_round: int
 ) -> _Progress:
     """Start over if the state is from another release or network, or from other records."""
-    initial = _Progress(version("venire"), genesis.compute_network_id())
+    parts = public_log.read_checkpoint(log_directory)
+    checkpoint_hash = hash_fields("audit-checkpoint", tuple(parts))
+    initial = _Progress(version("venire"), genesis.compute_network_id(), checkpoint_hash)
     if not (path := state_directory / _PROGRESS_NAME).exists():
         return initial
     saved = read_json(path, _Progress)
     if (
         (saved.release, saved.network_id) == (initial.release, initial.network_id)
+        and saved.checkpoint_hash == checkpoint_hash
         and saved.get_last_round() <= last_round
         and (round_digests := confirm_digests(saved.round_digests, log_directory, ROUNDS))
         and (epoch_digests := confirm_digests(saved.epoch_digests, log_directory, EPOCHS))

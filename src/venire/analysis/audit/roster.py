@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
+from venire.ledger.ledger import Ledger
 from venire.ledger.store import Table, WriteBuffer
 from venire.protocol import entries
 from venire.protocol.encoding import format_key
@@ -27,6 +28,23 @@ class RosterChecker:
         self._absent_invites: set[bytes] = set()
         # By invite key: the latest node that used it, or no bytes if it has ended.
         self._invite_holders = Table(buffer, b"i", bytes)
+
+    def adopt_state(self, ledger: Ledger) -> None:
+        """Continue from a checkpoint that `ledger` has just installed."""
+        tables, self._epoch = ledger.tables, ledger.membership.epoch
+        self._dishonest_count = ledger.header.dishonest_count
+        self._authorized_policies = [self._epoch.policy, ledger.membership.get_latest_policy()]
+        self._members = set(tables.members.rows)
+        for public_key, invite_key in tables.key_invites.scan():
+            self._key_invites[public_key] = invite_key
+        for invite_key, holder in tables.spent_invites.scan():
+            self._issued_invites[invite_key], self._use_counts[invite_key] = True, 1
+            self._invite_holders[invite_key] = holder
+        for invite_key, state in tables.invites.rows.items():
+            self._issued_invites[invite_key] = True
+            self._use_counts[invite_key] = state.use_count + bool(state.member_key)
+            if state.member_key:
+                self._invite_holders[invite_key] = state.member_key
 
     def check_round(
         self,

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from bisect import bisect_left
+from functools import lru_cache
 from typing import Final
 
 import msgspec
@@ -10,9 +11,12 @@ import msgspec
 from venire.archive.follower import Follower
 from venire.feed.calls import LogKind, ReadLog
 from venire.feed.errors import PrunedError, UnavailableError
+from venire.ledger.checkpoints import select_public_pages
 from venire.ledger.ledger import Ledger
-from venire.protocol.api import EvictionProof, LogHead, Policies
+from venire.ledger.schema import TENANTS_RECORD_KEY
+from venire.protocol.api import CheckpointPart, EvictionProof, LogHead, Policies
 from venire.protocol.entries import Evict, EvictProven, redact_entry, redact_round
+from venire.replica.checkpoints.serving import build_offer
 
 LAGGING_DETAIL: Final = "this gateway is catching up or cannot reach the log; use another, or retry"
 # A barrier costs the network a round, so anonymous callers share a few per second.
@@ -37,6 +41,7 @@ class PublicLog:
         # By public key, as of the log position `_scanned_position`.
         self._version_1_invites: dict[bytes, bytes] = {}
         self._scanned_position = 0
+        self._list_public_pages = lru_cache(1)(self._load_public_pages)
 
     async def fetch_head(self) -> LogHead:
         if self._barrier_time_s <= (now_s := time.monotonic()):
@@ -76,29 +81,48 @@ class PublicLog:
         header = self._follower.signed_header
         if kind == "evictions":
             return self._ledger.counters.eviction_count
-        return 1 + (header.round if kind == "rounds" else header.epoch)
+        if kind == "checkpoint":
+            self._follower.require_history()
+            number = self._ledger.history_start.round
+            return number and 1 + len(self._list_public_pages(number))
+        return 1 + (header.epoch if kind == "epochs" else header.round)
+
+    def _load_public_pages(self, round_number: int) -> list[bytes]:
+        manifest = self._ledger.checkpoints.read_manifest(round_number)
+        return list(select_public_pages(manifest).values())
+
+    def _read_checkpoint_part(self, index: int) -> CheckpointPart:
+        ledger, number = self._ledger, self._ledger.history_start.round
+        page_hashes = self._list_public_pages(number)
+        if index:
+            data = ledger.checkpoints.read_page(number, page_hashes[index - 1]) or b""
+        else:
+            data = msgspec.msgpack.encode(build_offer(ledger, number))
+        return CheckpointPart(number, 1 + len(page_hashes), data)
+
+    def _require_stored(self, is_stored: bool, description: str) -> None:
+        if not is_stored:
+            self._follower.require_history()
+            first_round = self._ledger.get_first_round()
+            raise PrunedError(f"{description} is pruned; the log starts at round {first_round}")
 
     def _read_record(self, query: ReadLog, number: int) -> object:
-        tables, first_round = self._ledger.tables, self._ledger.get_first_round()
-        if (
-            query.kind == "evictions"
-            or (query.kind == "rounds" and number < first_round)
-            or (
-                query.kind == "epochs"
-                and self._follower.is_backfilling()
-                and not tables.epochs.get(number)
-            )
-        ):
-            self._follower.require_history()
+        tables, start = self._ledger.tables, self._ledger.history_start
+        if query.kind == "checkpoint":
+            return self._read_checkpoint_part(number)
+        if query.kind == "epochs":
+            self._require_stored(tables.epochs.get(number) is not None, f"epoch {number}")
+            return tables.epochs[number]
+        if query.kind == "headers":
+            self._require_stored(tables.rounds.get(number) is not None, f"round {number}")
+            return tables.rounds[number].header
         if query.kind == "rounds":
-            if number < first_round:
-                raise PrunedError(f"the rounds before {first_round} have been pruned")
+            tenants = tables.records.rows.get(TENANTS_RECORD_KEY)
+            is_stored = number > start.round or (tenants is not None and number == tenants.version)
+            self._require_stored(is_stored, f"round {number}")
             public_round = tables.read_public_round(number)
             return redact_round(public_round) if query.is_redacted else public_round
-        if query.kind == "epochs":
-            return tables.epochs[number]
-        if tables.evictions[number] <= self._ledger.history_start.log_position:
-            raise PrunedError(f"the round of eviction {number} has been pruned")
+        self._require_stored(tables.evictions[number] > start.log_position, f"eviction {number}")
         eviction = tables.entries[tables.evictions[number]]
         assert isinstance(eviction.entry, Evict)
         settlement = None

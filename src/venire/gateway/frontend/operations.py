@@ -15,11 +15,14 @@ from venire.gateway.frontend.calls import Call, Route
 from venire.protocol import api
 from venire.protocol.entries import OperatorEntry, PublicRound
 from venire.protocol.epochs import EpochRecord
+from venire.protocol.header import Header
 
 _LOG_RECORD_TYPES: Final[dict[messages.LogKind, type]] = {
     "rounds": PublicRound,
+    "headers": Header,
     "epochs": EpochRecord,
     "evictions": api.EvictionProof,
+    "checkpoint": api.CheckpointPart,
 }
 _PAGE_PARAMETERS: Final = (
     ("first", "The number of the first record. Rounds start at 1, and other records at 0."),
@@ -95,7 +98,7 @@ class OperationRoutes:
                     "GET",
                     f"/v1/log/{kind}",
                     partial(self._stream_page, kind),
-                    f"Stream consecutive {kind}, one per line",
+                    f"Stream the consecutive records of the {kind}, one per line",
                     is_public=True,
                     memory_bytes=1024 * 1024,
                     response_type=record_type,

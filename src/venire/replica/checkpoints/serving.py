@@ -51,7 +51,9 @@ async def answer_query(
         case messages.FetchEpochs():
             numbers = range(query.first_epoch, query.first_epoch + messages.MAX_QUERY_PAGE_COUNT)
             records = map(ledger.tables.epochs.get, numbers)
-            return _collect_pages(msgspec.msgpack.encode(item) if item else None for item in records)
+            return _collect_pages(
+                msgspec.msgpack.encode(item) if item else None for item in records
+            )
         case messages.FetchKeys() if query.position <= key_set.progress.position:
             arguments = (query.position, query.start, query.stop, _PAGE_RECORD_COUNT)
             record_page = await key_set.worker.submit(KeyStore.read_records, *arguments)

@@ -2,13 +2,14 @@
 
 import shutil
 import tempfile
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
 from typing import Final, cast
 
 from rocksdict import (
+    AccessType,
     BlockBasedOptions,
     Cache,
     DBCompressionType,
@@ -21,10 +22,11 @@ from rocksdict import (
     WriteOptions,
 )
 
+from venire.ledger.rocks import find_unverified_tables
 from venire.ledger.store_errors import CORRUPTION_MARKER_NAME, CorruptStoreError, ErrorTranslator
 
 _MEBIBYTE: Final = 1024 * 1024
-_DATABASE_DIRECTORY_NAME: Final = "tables"
+DATABASE_DIRECTORY_NAME: Final = "tables"
 _STAGING_DIRECTORY_NAME: Final = "staging"
 
 
@@ -61,6 +63,40 @@ def write_table_file(directory: Path, keys: Sequence[bytes], values: Sequence[by
     return Path(file.name)
 
 
+class KeyDatabaseCopy:
+    """The directory DATABASE_DIRECTORY_NAME of a backup, opened read-only."""
+
+    def __init__(self, directory: Path) -> None:
+        self._errors, options = ErrorTranslator(directory, is_read_only=True), _build_options()
+        with self._errors:
+            access = AccessType.read_only(False)
+            self._database = Rdict(str(directory), options, {"default": options}, access)
+            self._files = {Path(file["name"]).name: file for file in self._database.live_files()}
+        self._directory = directory
+
+    def get_value(self, key: bytes) -> bytes | None:
+        with self._errors:
+            return cast("bytes | None", self._database.get(key))
+
+    def list_file_sizes(self) -> dict[str, int]:
+        return {name: file["size"] for name, file in self._files.items()}
+
+    def verify_files(self, names: Sequence[str]) -> Iterator[str]:
+        """Yield each of these table files once all its blocks have been read."""
+        for name in names:
+            with self._errors:
+                if find_unverified_tables([self._directory / name]):
+                    iterator, last_key = self._database.iter(), self._files[name]["end_key"]
+                    iterator.seek(self._files[name]["start_key"])
+                    while iterator.valid() and iterator.key() <= last_key:
+                        iterator.next()
+                    iterator.status()
+            yield name
+
+    def close(self) -> None:
+        del self._database
+
+
 class KeyDatabase:
     """A crash keeps the writes up to some point, and at least those before a finished flush."""
 
@@ -78,7 +114,7 @@ class KeyDatabase:
             raise CorruptStoreError(marker_path.read_text(errors="replace"))
         shutil.rmtree(self._directory / _STAGING_DIRECTORY_NAME, ignore_errors=True)
         (self._directory / _STAGING_DIRECTORY_NAME).mkdir()
-        path, options = str(self._directory / _DATABASE_DIRECTORY_NAME), _build_options()
+        path, options = str(self._directory / DATABASE_DIRECTORY_NAME), _build_options()
         with self._errors:
             # Unless the column family is named, rocksdict reopens it without its filter.
             self._database = Rdict(path, options, {"default": options})
@@ -92,7 +128,7 @@ class KeyDatabase:
         """Open an empty database. After an interruption, the rest still opens as corrupt."""
         (marker_path := self._directory / CORRUPTION_MARKER_NAME).touch()
         self.close()
-        shutil.rmtree(self._directory / _DATABASE_DIRECTORY_NAME, ignore_errors=True)
+        shutil.rmtree(self._directory / DATABASE_DIRECTORY_NAME, ignore_errors=True)
         marker_path.unlink()
         self.open()
 

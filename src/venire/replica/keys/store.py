@@ -19,7 +19,7 @@ from venire.ledger.key_shards import (
 )
 from venire.ledger.keys import KeyBatch
 from venire.ledger.store_errors import CorruptStoreError
-from venire.replica.keys.database import KeyDatabase
+from venire.replica.keys.database import KeyDatabase, KeyDatabaseCopy
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +43,11 @@ class KeyProgress(NamedTuple):
 class RecordPage(NamedTuple):
     records: bytes  # In key order.
     next_start: bytes | None  # None after the last page.
+
+
+def read_saved_position(copy: KeyDatabaseCopy) -> int:
+    data = copy.get_value(_STATE_KEY)
+    return msgspec.msgpack.decode(data, type=_State).position if data else 0
 
 
 class KeyStore:

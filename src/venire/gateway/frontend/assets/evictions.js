@@ -28,7 +28,18 @@ function createEvictionRow({ index, time_ms: timeMs, invite_key: inviteKey, evic
 
 async function fetchEvictionRows(first, stop) {
   const path = `v1/log/evictions?first=${first}&count=${stop - first}`;
-  const lines = (await fetchText(path, EVICTION_TIMEOUT_MS)).split("\n").filter(Boolean);
+  let text;
+  try {
+    text = await fetchText(path, EVICTION_TIMEOUT_MS);
+  } catch (error) {
+    if (error.message !== "HTTP 410") throw error;
+    // The first of these are pruned.
+    if (stop - first === 1) return [];
+    const middle = Math.floor((first + stop) / 2);
+    const rows = await fetchEvictionRows(middle, stop);
+    return rows.length < stop - middle ? rows : [...rows, ...(await fetchEvictionRows(first, middle))];
+  }
+  const lines = text.split("\n").filter(Boolean);
   if (lines.length < stop - first) throw new Error("the response is incomplete");
   return lines.reverse().map((line) => createEvictionRow(JSON.parse(line)));
 }
