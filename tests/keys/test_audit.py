@@ -14,10 +14,10 @@ from venire.analysis.audit import replay
 from venire.client.public_log import CHECKPOINT_NAME
 from venire.ledger.checkpoints import select_public_pages
 from venire.protocol.api import CheckpointPart
-from venire.protocol.errors import VerificationError
-from venire.replica.checkpoints.serving import build_offer
 from venire.protocol.effects import decode_effects
 from venire.protocol.entries import LoggedEntry
+from venire.protocol.errors import VerificationError
+from venire.replica.checkpoints.serving import build_offer
 
 
 @pytest.mark.usefixtures("short_intervals")
@@ -63,7 +63,8 @@ def test_audit_starts_at_a_checkpoint_that_names_no_request(tmp_path, monkeypatc
     while (number := log.cut_round().round) < 230:
         log.advance_time(2)
         if number % 10 == 0:
-            assert (batch := ManualBatch(log, [str(number)])).accept()
+            batch = ManualBatch(log, [str(number)])
+            assert batch.accept()
             request_keys += batch.request_keys
             assert log.append_entry(log.keys.sign_leave(nodes[0]))
             nodes[0] = log.keys.create_node(replaced=nodes[0])

@@ -21,10 +21,10 @@ from venire.ledger import checkpoints
 from venire.ledger.checkpoints import decode_page, list_signed_rounds
 from venire.ledger.history import read_stored_rounds
 from venire.ledger.ledger import Ledger
-from venire.ledger.ranges import RoundRange, split_rounds
-from venire.protocol.authorization import sign_tenants
 from venire.ledger.pruning import list_deleted_ranges
+from venire.ledger.ranges import RoundRange, split_rounds
 from venire.ledger.schema import Tables
+from venire.protocol.authorization import sign_tenants
 from venire.protocol.effects import decode_effects
 from venire.protocol.entries import Accept, Bind, Certify
 from venire.replica.keys import key_set

@@ -188,7 +188,8 @@ async def test_backup_of_a_pruned_store_has_a_key_set_that_reaches_its_rounds(ru
         await running.back_up("second")
     restore_key_set(tmp_path / "backups/second", tmp_path / "restored")
     with closing(database := KeyDatabase(tmp_path / "restored")):
-        assert (key_store := KeyStore(database, b"network")).open(20).position == 12
+        key_store = KeyStore(database, b"network")
+        assert key_store.open(20).position == 12
         batch = KeyBatch(20, [position.to_bytes(16) for position in (5, 6, 9, 12)])
         assert key_store.find_stored_masks([batch]) == [0b1101]
     flip_byte(min(tmp_path.glob("backups/second/keys/*.sst")))

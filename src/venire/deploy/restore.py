@@ -10,7 +10,12 @@ from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore, list_store_files, lock_directory, move_store_files
 from venire.protocol.policy import decode_genesis
 from venire.replica.backup import copy_verified_store, restore_key_set
-from venire.replica.config import KEYS_DIRECTORY_NAME, RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.config import (
+    KEYS_DIRECTORY_NAME,
+    RESTORE_DIRECTORY_NAME,
+    STORE_DIRECTORY_NAME,
+    ReplicaConfig,
+)
 from venire.replica.recovery import delete_incomplete_restore
 
 

@@ -7,6 +7,7 @@ import random
 import re
 import shutil
 import tempfile
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -76,6 +77,7 @@ _FAMILY_BOUNDS: Final = (
     b"\xff",
 )
 _FILES_PER_VERIFICATION: Final = 16
+_COMPACTION_TIMEOUT_S: Final = 0.5
 # RocksDB reports a failed unlink only in this file.
 _INFO_LOG_NAME: Final = "LOG"
 _FAILED_UNLINK_PATTERN: Final = re.compile(rb"Failed to delete .*")
@@ -496,8 +498,19 @@ class RocksStore:
             family.compact_range(PAYLOAD_PREFIX, moved_key, options)
             if error_count != self._database.property_int_value("rocksdb.background-errors"):
                 raise IncompletePurgeError(cause="a compaction failed")
+            self._wait_for_compactions()
             if match := _FAILED_UNLINK_PATTERN.search(self._read_new_info_log()):
                 raise IncompletePurgeError(cause=match[0].decode(errors="replace"))
+
+    def _wait_for_compactions(self) -> None:
+        """One that the flush has triggered would replace the files that a backup copies next."""
+        end_time_s = time.monotonic() + _COMPACTION_TIMEOUT_S
+        while time.monotonic() < end_time_s and any(
+            family.property_int_value(f"rocksdb.{name}")
+            for family in self._families.values()
+            for name in ("compaction-pending", "num-running-compactions")
+        ):
+            time.sleep(_COMPACTION_TIMEOUT_S / 100)
 
     def _read_new_info_log(self) -> bytes:
         inode, offset = self._info_log_location

@@ -15,7 +15,13 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 from venire.errors import VenireError
-from venire.files import create_directory, read_json, sync_directory, write_file_atomically, write_json
+from venire.files import (
+    create_directory,
+    read_json,
+    sync_directory,
+    write_file_atomically,
+    write_json,
+)
 from venire.ledger.rocks import RocksStore, lock_directory
 from venire.ledger.schema import HistoryStart, Tables
 from venire.ledger.store_errors import CORRUPTION_MARKER_NAME, StoreError
@@ -98,7 +104,7 @@ async def write_backup(
     earlier = None if is_full else backup_files.find_latest_backup(output_directory.parent, source)
     directory = backup_files.resume_incomplete_backup(output_directory, source, is_full=is_full)
     with lock_directory(directory), _delete_if_useless(directory):
-        copies = [copy := StoreCopy(store_directory, directory, earlier)]
+        copies = [StoreCopy(store_directory, directory, earlier)]
         key_directory = store_directory.with_name(KEYS_DIRECTORY_NAME) / DATABASE_DIRECTORY_NAME
         if key_directory.exists():
             copies.append(StoreCopy(key_directory, directory, earlier, name=KEYS_DIRECTORY_NAME))
@@ -190,7 +196,9 @@ def _open_copy(directory: Path, *, origin: str) -> Iterator[RocksStore]:
 def restore_key_set(backup_directory: Path, output_directory: Path) -> None:
     """Replace the key set in `output_directory` with the backup's, if that has one."""
     manifest_path = backup_directory / MANIFEST_NAME
-    if not (manifest_path.exists() and (expected := read_json(manifest_path, Manifest).key_checksums)):
+    if not (
+        manifest_path.exists() and (expected := read_json(manifest_path, Manifest).key_checksums)
+    ):
         return
     with lock_directory(output_directory):
         # After an interruption, the key set opens as corrupt.
