@@ -39,7 +39,9 @@ async def append_rounds_until_dropped(trial):
     config = load_config(GatewayConfig, cluster.layout.get_config_path("gateway-0"))
     log = LogClient(config.log, config.tls)
     try:
-        while not all(count_messages(cluster, name, "deleted the rounds") for name in trial.signers):
+        while not all(
+            count_messages(cluster, name, "deleted the rounds") for name in trial.signers
+        ):
             # Each record of the embedded log requests a round. This is 400 a second at most.
             appends = (log.append(encode_record(Sync(bytes(32)))) for _ in range(8))
             await asyncio.gather(*appends, asyncio.sleep(0.02))

@@ -226,6 +226,20 @@ def test_two_archives_lose_their_disks_in_turn_after_the_signers_dropped_the_rou
     history.assert_guarantees()
 
 
+def test_backfilling_archive_is_no_copy_of_the_dropped_rounds(history):
+    def list_complete_archives():
+        context = history.machines["gateway-1"].process.context
+        return context.run(get_follower(history, "gateway-1").list_complete_archives)
+
+    history.append_rounds(160)
+    history.wait_until(lambda: list_complete_archives() == ["gateway-0", "gateway-1", "gateway-2"])
+    block_backfill(history, "gateway-0")
+    history.replace_disk("gateway-0")
+    assert history.clients.wait_for_service(timeout_s=10)
+    history.loop.run_for(3)
+    assert list_complete_archives() == ["gateway-1", "gateway-2"]
+
+
 def test_signers_keep_and_fetch_every_round_with_two_archives():
     with start_network(gateway_count=2) as network:
         network.append_rounds(330)

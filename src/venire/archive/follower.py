@@ -184,6 +184,25 @@ class Follower(Replica):
         peers, policy = self.peers.get_live_peers(), self.ledger.membership.epoch.policy
         return {spec.name: peers[spec.name][1] for spec in policy.gateways if spec.name in peers}
 
+    def list_complete_archives(self) -> list[str] | None:
+        """Return the live archives with every unpruned round, or None if no signer lacks one."""
+        policy, peers = self.get_epoch().policy, self.peers.get_live_peers()
+        first_rounds = [
+            peers[spec.name][1].first_round for spec in policy.signers if spec.name in peers
+        ]
+        if (
+            policy.rules_version < 4
+            or max(first_rounds, default=math.inf) <= policy.pruned_round + 1
+        ):
+            return None
+        min_round = self.signed_header.round - _MAX_BACKFILL_LAG_ROUND_COUNT
+        statuses = self.get_gateway_statuses() | {self.name: self.get_status()}
+        return sorted(
+            name
+            for name, status in statuses.items()
+            if status.durable_position and status.signed_round >= min_round
+        )
+
     def get_serving_reports(self) -> dict[str, bool]:
         """Return whether each other live gateway reports that it is serving."""
         return {name: report.is_serving for name, report in self._get_gateway_reports().items()}

@@ -154,6 +154,7 @@ class LedgerOperations:
             eviction_count=counters.eviction_count,
             pending_count=pending_counts.total(),
             model_pending_counts={key.hex(): count for key, count in pending_counts.items()},
+            complete_archives=follower.list_complete_archives(),
             prunable_round=self._find_prunable_round(),
             certified_count=counters.certified_count,
             refused_count=counters.refused_count,

@@ -19,6 +19,7 @@ from venire.client.errors import ConflictError
 from venire.clock import MAX_ROUND_TIME_LAG_MS
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.errors import DeploymentError
+from venire.deploy.history_copies import check_history_copies
 from venire.deploy.invites import issue_invites
 from venire.deploy.keyrings import load_checked_keyring
 from venire.deploy.network import RemoteNetwork
@@ -448,6 +449,8 @@ class Administrator:
         if all(getattr(policy, name) == value for name, value in changes.items()):
             return policy
         changed = build_policy(**asdict(policy) | changes | {"sequence": policy.sequence + 1})
+        if len(changed.list_ledger_gateways()) < len(policy.list_ledger_gateways()):
+            check_history_copies(policy, changed, self.network.fetch_statuses())
         entry = sign_policy(
             changed, network_id=self.network.network_id, operator_secret=self._operator_secret
         )

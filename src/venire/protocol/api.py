@@ -223,6 +223,8 @@ class NetworkStatus(Struct, frozen=True, kw_only=True):
     risk_budget_share: float
     # By name: the latest ledger rules that this gateway and each live peer support.
     replica_rules_versions: dict[str, int] = {}
+    # The live archives that hold every unpruned round. None if the signers hold those too.
+    complete_archives: list[str] | None = None
 
 
 RoleName: TypeAlias = Literal[

@@ -63,3 +63,5 @@ MAX_MODEL_COUNT: Final = 8
 MAX_CACHE_COUNT: Final = 1024
 MAX_REFERENCE_SIZE: Final = 2**24
 MAX_LABEL_COUNT: Final = 256
+# Signers drop a round only once this many archives hold it.
+MIN_ARCHIVE_COUNT: Final = 3

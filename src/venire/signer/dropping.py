@@ -1,21 +1,19 @@
 """Deletes the rounds that the archives hold. A signer keeps the key set and the latest rounds."""
 
 from collections.abc import Mapping
-from typing import Final
 
 from msgspec.structs import replace
 
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import HistoryStart
+from venire.protocol.limits import MIN_ARCHIVE_COUNT
 from venire.protocol.policy import Policy
 from venire.replica.pruning import delete_old_rounds, select_pruned_start
 from venire.replica.replica import Replica
 
-_MIN_ARCHIVE_COUNT: Final = 3
-
 
 def has_enough_archives(policy: Policy) -> bool:
-    return len(policy.list_ledger_gateways()) >= _MIN_ARCHIVE_COUNT
+    return len(policy.list_ledger_gateways()) >= MIN_ARCHIVE_COUNT
 
 
 async def drop_archived_rounds(replica: Replica) -> None:
