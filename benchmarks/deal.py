@@ -41,7 +41,7 @@ from venire.protocol.api import parse_tenant_id
 from venire.protocol.limits import RULES_VERSION
 
 PROBE_CALL_SIZE = 500
-# An answer takes about 600 bytes of output, so these are a quarter and a half of the job.
+# An answer takes 440 to 600 bytes of output, so these are about a third and two thirds of the job.
 CLIENT_KILL_BYTES_PER_RECORD = 150
 GATEWAY_KILL_BYTES_PER_RECORD = 300
 GATEWAY_OUTAGE_S = 2
@@ -69,6 +69,7 @@ class Deal:
         arguments += ["--file", self.input_path, "--output", self.output_path]
         start_time_s = time.monotonic()
         with subprocess.Popen([*VENIRE_COMMAND, *arguments]) as job:
+            self._report_first_answer("first client", stop, job)
             while job.poll() is None and not self._has_output(CLIENT_KILL_BYTES_PER_RECORD):
                 time.sleep(0.05)
             job.kill()
@@ -78,7 +79,9 @@ class Deal:
             measure_command("resumed job", self.record_count, *arguments)
             return time.monotonic() - start_time_s
 
-        return run_threads([resume_job, partial(self._restart_gateway, cluster)], stop)[0]
+        watch_output = partial(self._report_first_answer, "resumed client")
+        parts = [resume_job, watch_output, partial(self._restart_gateway, cluster)]
+        return run_threads(parts, stop)[0]
 
     def count_right_answers(self, client, process_count, process_index):
         checker = AnswerChecker(
@@ -95,9 +98,18 @@ class Deal:
         assert not findings.violations, findings.violations[:10]
         return findings.counts["verified_answers"]
 
+    def _read_output_size(self):
+        return self.output_path.stat().st_size if self.output_path.exists() else 0
+
     def _has_output(self, bytes_per_record):
-        path = self.output_path
-        return path.exists() and path.stat().st_size >= bytes_per_record * self.record_count
+        return self._read_output_size() >= bytes_per_record * self.record_count
+
+    def _report_first_answer(self, label, stop, job=None):
+        start_time_s, first_size = time.monotonic(), self._read_output_size()
+        while self._read_output_size() <= first_size:
+            if stop.wait(0.05) or (job and job.poll() is not None):
+                return
+        click.echo(f"{label}: first answer saved after {time.monotonic() - start_time_s:.1f} s")
 
     def _restart_gateway(self, cluster, stop):
         while not self._has_output(GATEWAY_KILL_BYTES_PER_RECORD):
