@@ -118,30 +118,31 @@ def test_student_is_compared_with_its_teacher(data_directory):
 
 
 @pytest.mark.parametrize(
-    ("arguments", "package_names", "expected_text"),
+    ("arguments", "package_names", "expected_texts"),
     [
         (
             "-m benchmarks.agreement {0}/source {0}/imported.model {0}/train.jsonl",
             "torch transformers",
-            "cosine: mean 0.99",
+            ["source: 8 texts", "cosine: mean 0.99"],
         ),
         (
             "-m benchmarks.tokenization {0}/source {0}/imported.model {0}/train.jsonl",
             "transformers",
-            "30000 with equal tokens",
+            ["8 clauses: 8 with equal tokens", "30000 with equal tokens"],
         ),
         (
             "-m benchmarks.runtimes {0}/source {0}/imported.model {0}/train.jsonl {0}/export",
             "torch transformers onnx onnxruntime openvino nncf",
-            "OpenVINO int8",
+            ["OpenVINO int8"],
         ),
     ],
 )
 def test_imported_model_is_compared_with_other_runtimes(
-    data_directory, arguments, package_names, expected_text
+    data_directory, arguments, package_names, expected_texts
 ):
     import_model(data_directory, package_names)
-    assert expected_text in run_python(arguments.format(data_directory))
+    output = run_python(arguments.format(data_directory))
+    assert [text for text in expected_texts if text not in output] == []
 
 
 def test_teacher_stores_one_logit_per_label(data_directory):
