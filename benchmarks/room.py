@@ -6,6 +6,7 @@ Each contract is a random run of lines of the .txt files in SOURCE_DIRECTORY, wi
 distribution of CUAD's sizes. Memory is the peak proportional set size of the command's processes.
 """
 
+import os
 import resource
 import sys
 import tempfile
@@ -22,6 +23,7 @@ NODE_COUNT = 10
 MEDIAN_LENGTH = 33_000
 LENGTH_SIGMA = 0.95
 SAMPLE_INTERVAL_S = 1
+POLL_INTERVAL_S = 0.1
 
 
 def write_room(source_directory, directory, contract_count):
@@ -44,11 +46,26 @@ def measure_pss_bytes(process):
     return size_bytes
 
 
-def measure_command(name, *arguments):
+def report_first_results(process, log_file, output_directory, start_s):
+    """Print when the first line of progress and the first checkpoint or bundle exist."""
+    checks = {
+        "progress": lambda: os.fstat(log_file.fileno()).st_size > 0,
+        "checkpoint": lambda: any(output_directory.rglob("*.txt.[bc]*.json")),
+    }
+    while checks and process.poll() is None:
+        time.sleep(POLL_INTERVAL_S)
+        for name in [name for name, check in checks.items() if check()]:
+            print(f"First {name}: {time.monotonic() - start_s:.1f} s")
+            del checks[name]
+
+
+def measure_command(name, *arguments, output_directory=None):
     start_s, start_usage = time.monotonic(), resource.getrusage(resource.RUSAGE_CHILDREN)
     with tempfile.TemporaryFile("w+") as output:
         command, peak_bytes = [sys.executable, "-m", "venire", *arguments], 0
         process = psutil.Popen(command, stdout=output, stderr=output)
+        if output_directory:
+            report_first_results(process, output, output_directory, start_s)
         while process.poll() is None:
             peak_bytes = max(peak_bytes, measure_pss_bytes(process))
             with suppress(psutil.TimeoutExpired):
@@ -72,7 +89,7 @@ def main():
         cluster.up()
         try:
             arguments = room, "--config", cluster.config_path, "--output", output, *sys.argv[3:]
-            measure_command("Review", "review", *arguments)
+            measure_command("Review", "review", *arguments, output_directory=output)
             measure_command("Repetition", "review", *arguments)
         finally:
             cluster.down()

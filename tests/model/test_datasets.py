@@ -32,6 +32,7 @@ def test_read_records_accepts_files_as_users_save_them(tmp_path, file_name, cont
         ("a.jsonl", b'{"text": 1, "label": "x"}', "line 1: Expected `str`"),
         ("a.jsonl", b'{"text": "\\ud800", "label": "x"}', "line 1: .*surrogate"),
         ("a.jsonl", b"plain text", "line 1: JSON is malformed"),
+        ("a.jsonl", b'[\n{"text": "a"}\n]', "line 1: .*Expected JSON Lines"),
         ("a.jsonl", "{}".encode("utf-16"), "is not UTF-8"),
         ("a.csv", b"text,label\na,x\ncaf\xe9,y", "line 3 is not UTF-8"),
         ("a.tsv", b'label\ttext\nx\t"a\ny\tb\n\nz\tc"\n', "line 2: .*join 4 lines"),

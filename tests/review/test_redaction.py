@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from tests.review.bundles import build_redaction
 from venire.review.errors import RedactionError
-from venire.review.redaction import redact_texts
+from venire.review.redaction import recognizer, redact_texts
 from venire.review.redaction.rules import WORD, ReplacementRules, check_boundaries
 from venire.review.splitting import split_clauses
 
@@ -532,3 +532,9 @@ def test_verb_before_a_described_company_stays():
 def test_price_under_a_merged_last_header_is_replaced_after_a_subheading(text):
     rows = ["Service | Price", "Hosting | EUR | 150", text, "Support | EUR | 250"]
     assert "250" not in list_redacted_texts(*rows)[-1]
+
+
+def test_cached_recognizer_needs_no_download():
+    expected_path = recognizer._download_file("vocab.txt")
+    with patch("huggingface_hub.hf_hub_download", side_effect=AssertionError):
+        assert recognizer._download_file("vocab.txt") == expected_path

@@ -9,6 +9,8 @@ from typing import Final, Self
 
 _TERMINAL_INTERVAL_S: Final = 0.5
 _LOG_INTERVAL_S: Final = 5.0
+# With the start-up of the command, the first line then comes within 5 s.
+_MAX_FIRST_DELAY_S: Final = 3.0
 _RATE_WINDOW_S: Final = 30.0
 _CLEAR_LINE: Final = "\r\x1b[K"
 
@@ -40,9 +42,11 @@ class Progress:
     def _print_lines(self) -> None:
         prefix, suffix = (_CLEAR_LINE, "") if self._is_terminal else ("", "\n")
         interval_s = _TERMINAL_INTERVAL_S if self._is_terminal else _LOG_INTERVAL_S
-        while not self._stop_event.wait(interval_s):
+        delay_s = min(interval_s, _MAX_FIRST_DELAY_S)
+        while not self._stop_event.wait(delay_s):
             line = self._stage.format_line(time.monotonic())
             print(prefix + line, end=suffix, file=self._file, flush=True)
+            delay_s = interval_s
         print(prefix, end="", file=self._file, flush=True)
 
 

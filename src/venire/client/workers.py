@@ -133,7 +133,8 @@ async def _serve_tasks() -> None:
     if (settings := await _read_message(reader)) is None:
         return
     create_client, log_level = settings
-    logging.basicConfig(level=log_level, format="%(message)s")
+    logging.basicConfig(format="%(message)s")
+    logging.getLogger("venire").setLevel(log_level)
     tasks = BackgroundTasks()
 
     async def run_task(task_id: int, task: "Task[object]") -> None:

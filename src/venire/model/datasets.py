@@ -142,6 +142,8 @@ def parse_json_lines(
                 yield record_type.from_row(msgspec.convert(row, dict))
             except json.JSONDecodeError as error:
                 cause = f"JSON is malformed: {error.msg} (column {error.colno})"
+                if line.strip() in ("[", "{"):
+                    cause += ". Expected JSON Lines: one whole object on each line, and no array"
                 raise DatasetError(f"line {line_number}: {cause}") from error
             except (msgspec.ValidationError, ValueError, ArithmeticError, RecursionError) as error:
                 raise DatasetError(f"line {line_number}: {error}") from error

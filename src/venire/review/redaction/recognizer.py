@@ -73,6 +73,10 @@ def _select_labels(logits: bytes) -> list[int]:
 
 
 def _download_file(name: str) -> str:
+    # Even for a cached file, `hf_hub_download` can contact the hub to build its user agent.
+    path = huggingface_hub.try_to_load_from_cache(MODEL_NAME, name, revision=MODEL_REVISION)
+    if isinstance(path, str):
+        return path
     return huggingface_hub.hf_hub_download(MODEL_NAME, name, revision=MODEL_REVISION)
 
 
