@@ -3,7 +3,7 @@
 import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator
-from typing import Final
+from typing import Final, NamedTuple
 
 from venire.log.buffer import RecordBuffer, iterate_batches
 from venire.log.interface import LogRecord
@@ -12,8 +12,15 @@ from venire.log.messages import WriteId
 MAX_LISTED_WRITER_COUNT: Final = 10_000
 
 
+class Write(NamedTuple):
+    write_id: WriteId | None
+    records: list[bytes]
+
+
 class Backend(ABC):
     """Every operation retries until it succeeds or is cancelled."""
+
+    can_merge_writes = False
 
     @abstractmethod
     async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> int:
@@ -21,6 +28,10 @@ class Backend(ABC):
 
         Without `write_id` they may be added repeatedly.
         """
+
+    async def write_together(self, writes: list[Write]) -> int | None:
+        """Make `writes` of distinct writers as one. After None, each must be repeated by itself."""
+        return None
 
     @abstractmethod
     async def read_end_position(self) -> int: ...

@@ -200,14 +200,16 @@ class MemberPool:
 
     async def _check_members(self) -> None:
         positions = deque([0] * _LAG_CHECK_COUNT)
-        interval_s = self._attempt_timeout_s / 2
         while True:
-            await sleep_aligned(interval_s)
+            is_idle = all(member.connection.heartbeat.is_idle for member in self._members)
+            check_count = 2 if is_idle else 1
+            await sleep_aligned(interval_s := check_count * self._attempt_timeout_s / 2)
             heartbeats = (member.connection.heartbeat for member in self._members)
             positions.append(max(heartbeat.delivered_position for heartbeat in heartbeats))
             required_position = positions.popleft()
             for member in self._members:
-                member.connection.check_silence()
+                for _ in range(check_count):
+                    member.connection.check_silence()
                 is_lagging = member.connection.heartbeat.delivered_position < required_position
                 if is_lagging or member.connection.is_silent:
                     member.fault_duration_s += interval_s

@@ -5,6 +5,8 @@ current. A subscriber that is behind has its own subscription until it is curren
 """
 
 import asyncio
+import math
+import time
 from collections.abc import Iterator
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
@@ -53,6 +55,7 @@ class Fanout:
         self._tasks = tasks
         self._subscribers: dict[FrameConnection, _Subscriber] = {}
         self.delivered_position = 0
+        self._record_count = self._delivery_time_s = 0.0  # The count decays by e in a second.
         # Increases with each delivered change, and whenever one may have been skipped.
         self.tenants_change_count = 0
 
@@ -65,10 +68,15 @@ class Fanout:
             with suppress(LogTrimmedError):
                 async with aclosing(self._backend.subscribe(position)) as subscription:
                     async for records in subscription:
+                        self._record_count = self.estimate_records_per_second() + len(records)
+                        self._delivery_time_s = time.monotonic()
                         for batch in _encode_batches(self.delivered_position, records):
                             self._deliver_batch(batch)
                         if changes_tenants(record.data for record in records):
                             self.tenants_change_count += 1
+
+    def estimate_records_per_second(self) -> float:
+        return self._record_count * math.exp(self._delivery_time_s - time.monotonic())
 
     def add_subscriber(
         self, connection: FrameConnection, access: ClientAccess, after_position: int

@@ -117,6 +117,8 @@ class Heartbeat(Message, frozen=True):
     # The member's clock. A client rejects -1.
     monotonic_ms: int = -1
     transfer: TransferState = TransferState(0, 0)
+    # Whether the next heartbeat follows after twice HEARTBEAT_INTERVAL_S.
+    is_idle: bool = False
 
 
 class Records(Message, frozen=True):

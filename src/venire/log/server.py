@@ -16,6 +16,7 @@ from venire.log.backend import Backend
 from venire.log.config import LogMemberConfig
 from venire.log.erasure import erase_periodically
 from venire.log.fanout import Fanout
+from venire.log.merging import WriteMerger, compute_write_interval_s
 from venire.log.quota import GatewayQuota
 from venire.log.settlements import SettlementWindow
 from venire.log.signer_reports import SignerReports
@@ -33,6 +34,9 @@ logger = logging.getLogger(__name__)
 _CALL_TIMEOUT_S: Final = 10.0
 # A call holds up to 1 MiB. Beyond this number from one client, its connection is aborted.
 _MAX_PENDING_CALL_COUNT: Final = 256
+# Five signers append 17 clock readings a second. Up to this rate, heartbeats are half as frequent,
+# which is still twice within the time after which a client leaves a silent member.
+_MAX_IDLE_RECORDS_PER_SECOND: Final = 30
 
 # A frame is making progress while its parts arrive at most this far apart.
 _MAX_TRANSFER_GAP_S: Final = 1.0
@@ -56,6 +60,7 @@ class LogServer:
         self._backend = backend
         self.tasks = BackgroundTasks()
         self.fanout = Fanout(backend, self.tasks)
+        self._merger = WriteMerger(backend, self.tasks)
         self.revocations = RevocationSet(config.tls.ca_path)
         self.get_access = cache(ClientAccess)
         self.reads = SignerReports(config.signer_count)
@@ -120,7 +125,12 @@ class LogServer:
                 self._config, self.reads, lambda: self.fanout.delivered_position
             )
         records = list(map(self._settlements.invalidate_if_late, append.records))
-        write = partial(self._backend.write_records, client.get_write_id(append), records)
+        write = partial(
+            self._merger.write_records,
+            client.get_write_id(append),
+            records,
+            interval_s=compute_write_interval_s(self.fanout.estimate_records_per_second()),
+        )
         quota = self._quotas.get(client)
         await (quota.admit_write(records, write) if quota else write())
 
@@ -136,14 +146,16 @@ class LogServer:
     async def _send_heartbeats(self) -> None:
         while True:
             needs_progress = any(quota.needs_progress() for quota in self._quotas.values())
+            records_per_second = self.fanout.estimate_records_per_second()
+            is_idle = records_per_second <= _MAX_IDLE_RECORDS_PER_SECOND and not needs_progress
             for connection in self.connections if self._backend.is_responsive() else ():
                 if not self.fanout.is_subscriber(connection):
-                    heartbeat = self._build_heartbeat(connection, needs_progress)
+                    heartbeat = self._build_heartbeat(connection, needs_progress, is_idle)
                     connection.send_message(heartbeat)
-            await sleep_aligned(messages.HEARTBEAT_INTERVAL_S)
+            await sleep_aligned(messages.HEARTBEAT_INTERVAL_S * (2 if is_idle else 1))
 
     def _build_heartbeat(
-        self, connection: "_ClientConnection", needs_progress: bool
+        self, connection: "_ClientConnection", needs_progress: bool, is_idle: bool
     ) -> messages.Heartbeat:
         client = connection.access
         wait_reason = self._quotas[client].wait_reason if client in self._quotas else None
@@ -155,6 +167,7 @@ class LogServer:
             and (needs_progress or not self.reads.has_report(client)),
             monotonic_ms=int(1000 * time.monotonic()),
             transfer=connection.get_transfer_state(),
+            is_idle=is_idle,
         )
 
 

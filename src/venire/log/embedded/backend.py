@@ -9,10 +9,10 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-from venire.log.backend import MAX_LISTED_WRITER_COUNT, Backend
+from venire.log.backend import MAX_LISTED_WRITER_COUNT, Backend, Write
 from venire.log.buffer import RecordBuffer
 from venire.log.embedded.end_position import EndPositionFile
-from venire.log.embedded.store import LogStore, LogStoreError, Write
+from venire.log.embedded.store import LogStore, LogStoreError
 from venire.log.interface import LogTrimmedError
 from venire.log.messages import WriteId
 
@@ -30,7 +30,7 @@ class EmbeddedBackend(Backend):
         self._storage_error: str | None = None
 
     async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> int:
-        self._pending_writes[key := object()] = (write_id, records)
+        self._pending_writes[key := object()] = Write(write_id, records)
         try:
             await asyncio.sleep(0)
             await self._retry_transaction(self._commit_writes)

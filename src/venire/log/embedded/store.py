@@ -6,17 +6,17 @@ import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Final, TypeAlias
+from typing import Final
 
 from msgspec.structs import astuple
 
+from venire.log.backend import Write
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.interface import LogError, LogRecord, LogTrimmedError
 from venire.log.messages import BATCH_SIZE_BYTES, WriteId
 
 logger = logging.getLogger(__name__)
 
-Write: TypeAlias = tuple[WriteId | None, list[bytes]]
 
 FORMAT_VERSION: Final = 2
 

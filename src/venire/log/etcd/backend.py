@@ -5,7 +5,7 @@ import contextlib
 import ssl
 from typing import Any, Final
 
-from venire.log.backend import MAX_LISTED_WRITER_COUNT, Backend
+from venire.log.backend import MAX_LISTED_WRITER_COUNT, Backend, Write
 from venire.log.buffer import RecordBuffer
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import messages
@@ -31,7 +31,19 @@ from venire.runtime import run_together
 _MAX_DELETION_COUNT: Final = 64
 
 
+def _compare_version(request: Any, key: bytes, version: int) -> None:
+    request.compare.add(
+        key=key, target=messages.Compare.VERSION, result=messages.Compare.EQUAL, version=version
+    )
+
+
+def _get_position(response: Any) -> int:
+    return (int(response.header.revision) - REVISION_OFFSET) * MAX_BATCH_RECORD_COUNT
+
+
 class EtcdBackend(Backend):
+    can_merge_writes = True
+
     def __init__(self, config: LogMemberConfig, context: ssl.SSLContext) -> None:
         self._etcd = LocalEtcd(config, context)
         self._maintenance = Maintenance(config, self._etcd)
@@ -46,8 +58,27 @@ class EtcdBackend(Backend):
         )
 
     async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> int:
-        request = messages.TxnRequest()
+        request = self._build_transaction(records, has_writer=write_id is not None)
         if write_id is None:
+            return _get_position(await self._etcd.send_request(request))
+        return _get_position(await self._apply_once(write_id, request))
+
+    async def write_together(self, writes: list[Write]) -> int | None:
+        write_ids = [write.write_id for write in writes if write.write_id]
+        records = [data for write in writes for data in write.records]
+        request = self._build_transaction(records, has_writer=bool(write_ids))
+        if write_ids:
+            _compare_version(request, FENCE_KEY, self._fence_version)
+        for write_id in write_ids:
+            writer_key = WRITER_KEY_PREFIX + write_id.writer_id
+            request.success.add().request_put.key = writer_key
+            _compare_version(request, writer_key, write_id.sequence_number)
+        response = await self._etcd.send_request(request)
+        return _get_position(response) if response.succeeded else None
+
+    def _build_transaction(self, records: list[bytes], *, has_writer: bool) -> Any:
+        request = messages.TxnRequest()
+        if not has_writer:
             # A transaction of their own would add a revision without a batch.
             for _ in range(min(len(self._unused_writer_ids), _MAX_DELETION_COUNT)):
                 writer_key = WRITER_KEY_PREFIX + self._unused_writer_ids.pop()
@@ -58,11 +89,7 @@ class EtcdBackend(Backend):
         for key, value in ((CHECKSUM_KEY, compute_checksum(batch)), (RECORD_KEY, batch)):
             put = request.success.add().request_put
             put.key, put.value = key, value
-        if write_id is None:
-            response = await self._etcd.send_request(request)
-        else:
-            response = await self._apply_once(write_id, request)
-        return (int(response.header.revision) - REVISION_OFFSET) * MAX_BATCH_RECORD_COUNT
+        return request
 
     async def _apply_once(self, write_id: WriteId, request: Any) -> Any:
         """Apply the transaction `request`, unless an earlier attempt with `write_id` has.
@@ -78,12 +105,7 @@ class EtcdBackend(Backend):
             versions = {writer_key: write_id.sequence_number, FENCE_KEY: self._fence_version}
             del request.compare[:]
             for key, version in versions.items():
-                request.compare.add(
-                    key=key,
-                    target=messages.Compare.VERSION,
-                    result=messages.Compare.EQUAL,
-                    version=version,
-                )
+                _compare_version(request, key, version)
             response = await self._etcd.send_request(request)
             if response.succeeded:
                 break

@@ -64,13 +64,17 @@ def _build_flags(
         "experimental-peer-skip-client-san-verification": "true",
         "enable-grpc-gateway": "false",
         "election-timeout": config.election_timeout_ms,
-        "heartbeat-interval": config.election_timeout_ms // 10,
+        # The least ratio that etcd allows. Heartbeats are most of an idle member's CPU time.
+        "heartbeat-interval": config.election_timeout_ms // 5,
         # A member that returns from a pause or a partition must not depose the leader.
         "pre-vote": "true",
         # The check refuses a learner while any member is down. The launcher only removes a stopped
         # member and promotes one that has caught up, and neither can cost the quorum.
         "strict-reconfig-check": "false",
         "quota-backend-bytes": config.quota_size_bytes,
+        # The WAL makes a write durable. By default, the database is also synced ten times a second.
+        "backend-batch-interval": "1s",
+        "backend-batch-limit": 60,  # Keys, so that a commit stays small at any rate.
         # Raft entries stay in memory until a snapshot.
         "snapshot-count": SNAPSHOT_INTERVAL_ENTRY_COUNT,
         # etcd never purges a WAL segment that its latest snapshot needs, whatever this limit is.

@@ -16,7 +16,6 @@ from grpclib.exceptions import GRPCError
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, messages
 from venire.log.interface import LogError
-from venire.runtime import sleep_aligned
 
 _MAX_BACKOFF_S: Final = 0.25
 # Longer than a subscription takes to read a damaged batch again.
@@ -39,6 +38,7 @@ class LocalEtcd:
         self.failure = "no reply from etcd"
         self._loop = asyncio.get_running_loop()
         self._calls: set[asyncio.Task[Any]] = set()
+        self._call_event = asyncio.Event()
         self._probe_start_s = math.inf
         self._silence_end_s = -math.inf
         # Completes, and is replaced, when a leader of a new term is known.
@@ -60,8 +60,11 @@ class LocalEtcd:
         with contextlib.closing(self.channel):
             while True:
                 self._probe_start_s = math.inf
+                if term and not self._calls:
+                    self._call_event.clear()
+                    await self._call_event.wait()
                 earlier_calls = set(self._calls)
-                await sleep_aligned(self.poll_interval_s)
+                await asyncio.sleep(self.poll_interval_s)
                 if term and earlier_calls.isdisjoint(self._calls):
                     continue
                 self._probe_start_s = self._loop.time()
@@ -83,6 +86,7 @@ class LocalEtcd:
         while True:
             call = self.channel.start_request(request)
             self._calls.add(call)
+            self._call_event.set()
             try:
                 await asyncio.wait((call, self._leader_change), return_when=asyncio.FIRST_COMPLETED)
                 if call.done():
