@@ -117,9 +117,13 @@ class Client:
         try:
             yield workers
         finally:
-            if workers:
-                with suppress(ClientStateError):  # `close` has ended them.
-                    self._run_coroutine(workers.close())
+            self.stop_workers(workers)
+
+    def stop_workers(self, workers: WorkerPool | None) -> None:
+        """For this package's jobs: free the memory of a stage. The next task starts new workers."""
+        if workers:
+            with suppress(ClientStateError):  # `close` has ended them.
+                self._run_coroutine(workers.close())
 
     def run_tasks(
         self,

@@ -154,6 +154,10 @@ class JobIndex:
         if position_count:
             self._database.execute(_PLACE_REPLIES, (position_count,))
 
+    def shrink_cache(self) -> None:
+        """After the matching, rows are read and written in order."""
+        self._database.executescript("PRAGMA cache_size = -1000; PRAGMA shrink_memory;")
+
     def place_new_replies(self, rows: Iterable[tuple[int, int, Outcome]]) -> None:
         """Each row has a record's index, and the position and the outcome of its reply."""
         self._database.executemany(

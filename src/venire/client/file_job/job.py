@@ -1,5 +1,6 @@
 """Certifies every record of a file. The output is also the state from which a job resumes."""
 
+import ctypes
 import heapq
 import sqlite3
 from collections.abc import Generator, Iterator
@@ -128,6 +129,9 @@ class _FileJob:
             if has_own_ids or self.output.get_size_bytes():
                 self._index_records(input_path)
                 self._match_saved_replies(input_path)
+                self.client.stop_workers(self.workers)
+        self.index.shrink_cache()
+        _release_free_memory()
         write_json(prefix_path, _SavedPrefix(id_prefix, self.options.model))
         self.output.repair_end()
         first_error = self._submit_missing_records(id_prefix)
@@ -288,6 +292,12 @@ class _FileJob:
             record = next(record for number, record in records if number == index)
             yield replace_fields(line, record.fields)
             self.progress.advance(1)
+
+
+def _release_free_memory() -> None:
+    """glibc would keep up to 80 MB of the earlier stages, while the workers need the most."""
+    with suppress(AttributeError):
+        ctypes.CDLL(None).malloc_trim(0)
 
 
 def _advance_checkpoint(checkpoint: Checkpoint, block: AnsweredBlock) -> Checkpoint | None:

@@ -4,11 +4,11 @@ import json
 import pickle
 import re
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from hashlib import sha256
 from itertools import islice
 from pathlib import Path
-from typing import Any, Final, NamedTuple, Self
+from typing import Any, Final, NamedTuple, Self, TypeVar
 
 import msgspec
 import zstandard
@@ -18,6 +18,8 @@ from venire.client.reply_files import MAX_FIELDS_SIZE_BYTES
 from venire.model.datasets import TextRecord
 from venire.protocol.api import InvalidRequestError, Submission
 from venire.protocol.inputs import ModelInput
+
+RecordT = TypeVar("RecordT")
 
 _FIELDS_ENCODER: Final = msgspec.json.Encoder(decimal_format="number")
 _SURROGATE: Final = re.compile("[\ud800-\udfff]")
@@ -102,16 +104,16 @@ class RecordSpool:
     def iterate_records(self, first_index: int = 0) -> Iterator[Record]:
         for data, record_count in self.iterate_blocks():
             if first_index < record_count:
-                yield from islice(decode_records(data), first_index, None)
+                yield from islice(decode_records(data, Record), first_index, None)
             first_index = max(first_index - record_count, 0)
 
 
-def encode_records(records: list[Record]) -> bytes:
+def encode_records(records: Sequence[tuple[object, ...]]) -> bytes:
     return zstandard.compress(msgspec.msgpack.encode(records), level=1)
 
 
-def decode_records(data: bytes) -> list[Record]:
-    return msgspec.msgpack.decode(zstandard.decompress(data), type=list[Record])
+def decode_records(data: bytes, record_type: type[RecordT]) -> list[RecordT]:
+    return msgspec.msgpack.decode(zstandard.decompress(data), type=list[record_type])  # type: ignore[valid-type]
 
 
 def check_record(record: RequestRecord, options: InputOptions, id_prefix: str) -> Record:

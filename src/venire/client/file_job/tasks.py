@@ -9,7 +9,7 @@ from venire.client.compression import LineCompressor
 from venire.client.errors import GatewayError, PrunedError
 from venire.client.file_job.index import Outcome, RecordRows, ReplyRow, hash_value
 from venire.client.file_job.output import ForeignOutputError
-from venire.client.file_job.records import Record, decode_records
+from venire.client.file_job.records import Record, decode_records, encode_records
 from venire.client.file_job.request_ids import find_prefix, renew_request_id
 from venire.client.reply_files import decode_saved_reply, encode_saved_reply
 from venire.protocol.api import Submission
@@ -40,18 +40,21 @@ class AnsweredBlock:
     model_ids: set[bytes]
 
 
-@dataclass
 class SubmitRecords:
-    records: list[MissingRecord]
-    options: BulkOptions
+    def __init__(self, records: list[MissingRecord], options: BulkOptions) -> None:
+        # As objects, a full window would take 25 MB of the parent, which keeps each task.
+        self._data = encode_records(records)
+        self._size_bytes = sum(map(MissingRecord.get_size_bytes, records))
+        self._options = options
 
     def get_size_bytes(self) -> int:
-        return sum(map(MissingRecord.get_size_bytes, self.records))
+        return self._size_bytes
 
     async def run(self, client: "AsyncClient") -> tuple[AnsweredBlock, int]:
         lines, outcomes = LineCompressor(), dict[int, Outcome]()
         errors, model_ids = dict[int, GatewayError](), set[bytes]()
-        line_indices = {item.record_index: index for index, item in enumerate(self.records)}
+        items, (deadline_ms, model, _) = decode_records(self._data, MissingRecord), self._options
+        line_indices = {item.record_index: index for index, item in enumerate(items)}
 
         def store_result(
             items: list[MissingRecord], index: int, result: Reply | GatewayError
@@ -68,7 +71,6 @@ class SubmitRecords:
             else:
                 errors[record_index] = result
 
-        items, (deadline_ms, model, _) = self.records, self.options
         for _ in range(_MAX_RENEWAL_COUNT):
             submissions = [
                 Submission(
@@ -76,7 +78,7 @@ class SubmitRecords:
                 )
                 for _, record, request_id in items
             ]
-            await client.submit_chunk(submissions, self.options, partial(store_result, items))
+            await client.submit_chunk(submissions, self._options, partial(store_result, items))
             # Only the user may replace an ID of their own.
             items = [
                 MissingRecord(index, record, renew_request_id(record.request_id, request_id))
@@ -101,7 +103,7 @@ class IndexRecords:
 
     async def run(self, client: "AsyncClient") -> tuple[RecordRows, int]:
         rows = RecordRows()
-        for index, record in enumerate(decode_records(self.data), self.first_index):
+        for index, record in enumerate(decode_records(self.data, Record), self.first_index):
             if self.includes_generated_ids or not record.has_generated_id:
                 rows.add_record(index, record)
         return rows, rows.estimate_size_bytes()
