@@ -114,7 +114,7 @@ groups:
 
       # A signer normally keeps 12,288 rounds at most. This is 80 minutes of the peak.
       - alert: VenireRoundsNotArchived
-        expr: venire_signed_round - (venire_first_round > 1) > 500000
+        expr: venire_signed_round - (venire_first_round > 1) > 500000 unless venire_first_round <= venire_pruned_round + 1
         for: 10m
         labels: { severity: warning }
         annotations:

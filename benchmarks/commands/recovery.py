@@ -1,15 +1,18 @@
 """Times the recovery of empty replicas from a checkpoint, and the load that a key set carries.
 
 python -m benchmarks.commands.history DIR --rules-version 4 --extra-keys N [--strategy mixed]
-python -m benchmarks.commands.recovery DIR [load] [cold-load] [disk] [signer] [archive] [--rate N]
+python -m benchmarks.commands.recovery DIR [STEP]... [--rate N]
 
 The history must exceed the replicas' `min_skipped_round_count`. A rate needs the node processes of
 `--strategy`. `cold-load` keeps evicting the key sets' files from the page cache, which emulates
-machines with less memory than the set.
+machines with less memory than the set. `scan` needs a cluster that has not run yet, and `prune`
+deletes the history.
 """
 
+import asyncio
 import json
 import math
+import os
 import shutil
 import signal
 import subprocess
@@ -20,6 +23,7 @@ from contextlib import closing, contextmanager
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
+from tempfile import TemporaryFile
 from threading import Event
 from urllib.parse import urlsplit
 
@@ -29,6 +33,7 @@ import psutil
 from benchmarks.commands import timing
 from benchmarks.commands.__main__ import fetch_path, measure_size_bytes, run_cluster
 from benchmarks.commands.bound_keys import evict_table_files
+from tests.faults.rounds import append_rounds_until_deleted, count_messages
 from venire.cluster.launcher import LocalCluster
 from venire.deploy.services import create_unverified_context, is_process_ready
 from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
@@ -134,15 +139,56 @@ def time_archive(cluster, rate, duration_s):
             cluster, "gateway-2", lambda: fetch_status(cluster, "/readyz") == 200
         )
         # A gateway serves through another archive until its own has reached each of these.
+        times_s = []
         for message in ("caught up", "the backfill is complete", "caught up"):
             while (offset := log_path.read_text().find(message, log_size)) < 0:
                 assert time.monotonic() - start_s < TIMEOUT_S, statuses
-                time.sleep(0.1)
+                time.sleep(0.25)
                 statuses[fetch_status(cluster, "/v1/requests/0")] += 1
             click.echo(f"  its archive logs {message!r}: {time.monotonic() - start_s:.1f} s")
             log_size = offset + len(message)
+            times_s.append(time.monotonic())
     click.echo(f"  statuses of an old ID meanwhile: {dict(statuses)}")
     assert statuses.keys() <= {200, 503, "no connection"}
+    directory = cluster.layout.get_data_directory("gateway-2")
+    rate_mb_s = (
+        measure_size_bytes(directory / STORE_DIRECTORY_NAME) / (times_s[1] - times_s[0]) / 1e6
+    )
+    click.echo(
+        f"  backfill: {rate_mb_s:.0f} MB/s; the disk: {measure_disk_mb_s(directory):.0f} MB/s"
+    )
+
+
+def measure_disk_mb_s(directory):
+    """Write and sync 1 GiB."""
+    block, start_s = os.urandom(2**24), time.monotonic()
+    with TemporaryFile(dir=directory) as file:
+        for _ in range(64):
+            file.write(block)
+        os.fsync(file.fileno())
+        return file.tell() / 1e6 / (time.monotonic() - start_s)
+
+
+def time_scan(cluster, rate, duration_s):
+    start_s = time.monotonic()
+    with run_load(cluster, rate):
+        while not count_messages(cluster, "gateway-0", "finished a pass of the checksum scan"):
+            time.sleep(0.5)
+    click.echo(f"a pass of the checksum scan: {time.monotonic() - start_s:.0f} s")
+
+
+def time_pruning(cluster, rate, duration_s):
+    """Rounds are deleted only after the next checkpoint, to which barriers advance the log."""
+    report_disks(cluster)
+    options = [f"--config={cluster.config_path}", f"--operator={cluster.layout.operator_directory}"]
+    command = [*timing.VENIRE_COMMAND, "admin", "policy", "prune", "--older-than=0s", *options]
+    subprocess.run(command, check=True)
+    start_s = time.monotonic()
+    with run_load(cluster, rate):
+        asyncio.run(append_rounds_until_deleted(cluster, ["gateway-0"]))
+    click.echo(f"the pruned rounds are deleted: {time.monotonic() - start_s:.0f} s")
+    time.sleep(duration_s)  # A purge deletes the payloads' files.
+    report_disks(cluster)
 
 
 STEPS = {
@@ -151,6 +197,8 @@ STEPS = {
     "signer": time_signer,
     "archive": time_archive,
     "disk": report_disks,
+    "scan": time_scan,
+    "prune": time_pruning,
 }
 
 

@@ -51,6 +51,14 @@ CASES = {
         {"venire_signed_round": "900000+0", "venire_first_round": "4097+0"},
         ["RoundsNotArchived"],
     ),
+    "pruned history": (
+        {
+            "venire_signed_round": "900000+0",
+            "venire_first_round": "4097+0",
+            "venire_pruned_round": "5000+0",
+        },
+        [],
+    ),
     "no gateways": ({"up": "0+0"}, ["NoAnswers", "ScrapeFailing"]),
     "refusals": (REQUESTS | {"venire_refused_total": "0+20"}, ["RequestsRefused"]),
     "catch-up": ({"venire_refused_total": "0+20", "venire_gateway_ready": "0+0"}, []),

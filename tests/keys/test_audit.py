@@ -60,8 +60,12 @@ def test_audit_starts_at_a_checkpoint_that_names_no_request(tmp_path, monkeypatc
     monkeypatch.setattr(replay, "ProcessPoolExecutor", lambda *_: ThreadPoolExecutor(1))
     log, request_keys = create_log(rules_version=4), []
     nodes = list(log.keys.nodes.values())
+    (old_batch := ManualBatch(log, ["old"])).commit()
     while (number := log.cut_round().round) < 230:
         log.advance_time(2)
+        if number >= 82 and old_batch:  # Its draw precedes the checkpoint's signatures.
+            assert old_batch.settle()
+            old_batch = None
         if number % 10 == 0:
             batch = ManualBatch(log, [str(number)])
             assert batch.accept()

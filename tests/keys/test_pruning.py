@@ -1,5 +1,6 @@
 """Pruning deletes whole rounds at every replica, and leaves the keys and the epoch records."""
 
+from contextlib import closing
 from types import SimpleNamespace
 
 import msgspec
@@ -13,8 +14,13 @@ from tests.keys.test_checkpoints import block_backfill, block_fallback
 from tests.simulation.clients import TENANT_ID
 from tests.simulation.keys import KeyDisk
 from tests.simulation.sockets import read_message_type
+from tests.support.batches import ManualBatch
+from tests.support.signed_log import create_log
 from venire.feed.errors import PrunedError, UnknownRequestError
 from venire.ledger.keys import read_key_batches
+from venire.ledger.ledger import Ledger
+from venire.ledger.pruning import delete_outcome_rows, list_deleted_ranges
+from venire.ledger.rocks import RocksStore
 from venire.ledger.schema import TENANTS_RECORD_KEY
 from venire.protocol.entries import Erase, ErasureTarget, encode_record
 from venire.protocol.requests import compute_request_key
@@ -235,3 +241,25 @@ def test_text_that_is_erased_during_a_backfill_leaves_its_store(network, monkeyp
     network.cluster.log.append_record(encode_record(erasure))
     network.wait_until(lambda: count_payloads() == 0, timeout_s=3)
     assert get_follower(network).is_backfilling() and not machine.is_backfill_committed
+
+
+def test_store_of_version_1_keeps_no_row_of_its_pruned_rounds(tmp_path):
+    with closing(RocksStore(tmp_path)) as store:
+        log = create_log(rules_version=1, store=store)
+        (batch := ManualBatch(log, OLD_IDS)).accept()
+        batch.commit()
+        assert batch.settle() and log.change_policy(rules_version=4)
+        log.advance_epoch()
+        while log.cut_round().round < 90:
+            log.advance_time(2)
+        tables = log.ledger.tables
+        assert len(tables.outcomes.list_keys()) == len(OLD_IDS)
+        start = log.ledger.checkpoints.build_history_start(80, is_replicated=True)
+        log.ledger.set_history_start(start)
+        assert sum(count for _, count in delete_outcome_rows(tables, start)) == len(OLD_IDS)
+        for key_range in list_deleted_ranges(tables, start):
+            store.delete_range(*key_range)
+        ledger = Ledger(log.keys.genesis, store)
+        assert ledger.header == log.ledger.header and ledger.tables.outcomes.list_keys() == []
+        assert list(map(int.from_bytes, tables.rounds.list_keys())) == [0, *range(80, 91)]
+        assert tables.payloads.list_keys() == tables.settled_commits.list_keys() == []

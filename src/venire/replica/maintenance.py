@@ -145,6 +145,7 @@ class StoreMaintenance:
             for _ in self._store.verify_checksums():
                 pause_s += _SCRUB_PAUSE_PER_STEP_S
                 await asyncio.sleep(_SCRUB_STEP_INTERVAL_S)
+            logger.info("finished a pass of the checksum scan")
             await asyncio.sleep(min(pause_s, _MAX_SCRUB_PAUSE_S))
 
     async def _drop_old_items(self) -> None:

@@ -18,6 +18,7 @@ class _LedgerCollector(Collector):
         for name, description, value in (
             ("signed_round", "Latest round with a beacon signature", header.round),
             ("first_round", "Oldest stored round", ledger.get_first_round()),
+            ("pruned_round", "Last pruned round", ledger.membership.epoch.policy.pruned_round),
             ("log_time_seconds", "Log time of that round", header.time_ms / 1000),
             ("epoch", "Current epoch", header.epoch),
             ("roster_size", "Nodes from which committees are drawn", header.roster_size),

@@ -33,7 +33,7 @@ from venire.ledger.validation import (
     find_open_draw,
     list_signature_checks,
 )
-from venire.protocol import entries
+from venire.protocol import bls, entries
 from venire.protocol.entries import LoggedEntry, PublicEntry, PublicRound
 from venire.protocol.epochs import EpochHistory, EpochRecord, list_required_epochs
 from venire.protocol.errors import VerificationError
@@ -241,11 +241,18 @@ class _Auditor:
         draw = find_open_draw(self._ledger, entry.evidence)
         if (
             draw is None
-            or self._ledger.tables.signatures[draw.round] != entry.randomness
+            or not self._is_beacon_signature(draw, entry.randomness)
             or not can_settle(self._ledger, entry, draw)
         ):
             return None
         return [self._jobs.build_settlement_check(entry, draw)]
+
+    def _is_beacon_signature(self, header: Header, signature: bytes) -> bool:
+        if stored := self._ledger.tables.signatures.get(header.round):
+            return stored == signature
+        # A checkpoint has the header of each open commit, but only the latest signatures.
+        beacon_key = self._ledger.genesis.beacon_key
+        return bls.verify_signature(beacon_key, header.compute_hash(), signature)
 
 
 def _compare_headers(signed: Header, replayed: Header) -> None:

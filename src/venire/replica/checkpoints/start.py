@@ -111,7 +111,9 @@ async def _restore_key_set(receiver: _Receiver) -> bool:
     offer = await _fetch_offer(receiver, min_round=min(ledger.checkpoints.rows))
     number = offer.signed.header.round - SIGNATURE_LAG_ROUND_COUNT if offer else 0
     row = ledger.checkpoints.rows.get(number)
-    if offer and row and key_set.position < row.log_position <= receiver.signed_header.log_position:
+    # The stored rounds must continue the set.
+    first = max(key_set.position + 1, ledger.history_start.log_position)
+    if offer and row and first <= row.log_position <= receiver.signed_header.log_position:
         async with _import_keys(receiver, offer, row.log_position):
             return True
     return False
