@@ -75,7 +75,8 @@ class Case:
     stolen_share: float = 0.0  # The mean share of a machine's time that its host takes.
     speed_sigma: float = 0.0  # Of the machines' log-normal speeds.
     slowdown: float = 1.0
-    strategy: str = "withhold"  # Of the dishonest fifth, which turns when the timed part starts.
+    strategy: str = "withhold"  # Of the dishonest fifth.
+    turn_s: float = 0.0  # When that fifth turns, in seconds of the timed part.
     paused_share: float = 0.05
     is_wide_area: bool = False
     round_trip_ms: float = 0.05  # Unless `is_wide_area`.
@@ -95,7 +96,7 @@ class Case:
 
 _PEAK = Case((Load("interactive", 30_000),))
 _QUIET = Load("quiet", 6_000)
-_BACKLOG = Load("backlog", timeout_ms=600_000, is_bulk=True, concurrency=12_000, start_s=0)
+_BACKLOG = Load("backlog", timeout_ms=600_000, is_bulk=True, concurrency=12_000, start_s=-2)
 _VOLUNTEERS = Case(
     (Load("interactive", 30_000, model="emulated"),),
     machine_count=0,

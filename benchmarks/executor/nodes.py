@@ -104,7 +104,7 @@ class Node:
 
     def get_strategy(self):
         now_ms, strategy = self._clock.now_ms, self._strategy
-        if now_ms < self._network.start_ms:
+        if now_ms < self._network.start_ms + 1000 * self._network.case.turn_s:
             return "none"
         if strategy == "intermittent":
             return "answer-probes-only" if now_ms // 5_000 % 2 else "none"
