@@ -141,6 +141,15 @@ _TWO_CORES = Case(
     paused_share=0,
     duration_s=35,
 )
+# The pool of a deal: each node has a core, and is a member of every committee.
+_SMALL_POOL = Case(
+    (),
+    node_count=20,
+    machine_count=0,
+    has_shared_operator=False,
+    strategy="none",
+    paused_share=0,
+)
 _OTHERS = Load("others", 750, tenant_count=2)
 _NOISY = Load("noisy", 90_000, start_s=0, end_s=20)
 
@@ -195,8 +204,11 @@ CASES = {
     "bursts": _set_loads(
         _PEAK, _QUIET, Load("bursts", tenant="quiet", burst_size=2_000, start_s=0)
     ),
+    "other-bursts": _set_loads(_PEAK, _QUIET, Load("bursts", burst_size=2_000, start_s=0)),
     "backlog": _set_loads(_PEAK, _BACKLOG),
     "backlog-beside-interactive": _set_loads(_PEAK, _BACKLOG, _QUIET),
+    "small-pool-backlog": _set_loads(_SMALL_POOL, _BACKLOG),
+    "small-pool-beside-interactive": _set_loads(_SMALL_POOL, _BACKLOG, _QUIET),
     "long-texts": _set_loads(_PEAK, Load("long", 60_000, text_size=65_536, start_s=0), _QUIET),
     "stall": _set_loads(
         _PEAK,

@@ -10,17 +10,18 @@ from venire.gateway.executor.delays import BatchDelays, Delays
 from venire.gateway.executor.window import TARGET_DELAY_MS, Window
 
 
-def finish_window(window, duration_ms):
+def finish_window(window, duration_ms, *, is_pool_shared=False):
     """Run a backlog's whole window of batches, which take 100 ms without queueing."""
-    size_ms = window.running_cost_ms = window.size_ms
+    size_ms = window.size_ms
     for _ in range(100):
-        window.finish_batch(
+        window.add_sample(
             size_ms / 100,
             start_size_ms=size_ms,
             peak_cost_ms=size_ms,
             duration_ms=duration_ms,
             excess_ms=duration_ms - 100 - TARGET_DELAY_MS,
             has_backlog=True,
+            is_pool_shared=is_pool_shared,
             now_ms=0,
         )
 

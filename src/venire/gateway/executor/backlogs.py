@@ -34,15 +34,14 @@ class Backlogs:
         while times_ms and now_ms - times_ms[oldest := next(iter(times_ms))] >= MIN_TTL_MS:
             del times_ms[oldest]
 
-    def record_demotion(self, key: FlowKey) -> None:
+    def record_demotion(self, key: FlowKey, now_ms: float) -> None:
         """A tenant's backlog does not yield to the requests that it sent before."""
         self._sparse_times_ms.pop(key.tenant_id, None)
+        self._times_ms[key.tenant_id, key.is_bulk] = now_ms
 
     def record_queued_flows(self, keys: Iterable[FlowKey], now_ms: float) -> None:
         times_ms = self._times_ms
-        times_ms.update(
-            {(key.tenant_id, key.is_bulk): now_ms for key in keys if key.is_bulk or key.is_demoted}
-        )
+        times_ms.update({(key.tenant_id, key.is_bulk): now_ms for key in keys if key.is_backlog()})
         self._times_ms = {
             key: time_ms for key, time_ms in times_ms.items() if now_ms - time_ms < MIN_TTL_MS
         }

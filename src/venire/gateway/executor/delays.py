@@ -11,7 +11,7 @@ from typing import Final, Literal, TypeAlias
 
 from venire.gateway.executor.latency import BUSY_TIMER_INTERVAL_MS, MAX_SLOWDOWN
 from venire.gateway.executor.request import FULL_BATCH_COST_MS
-from venire.gateway.executor.window import TARGET_DELAY_MS
+from venire.gateway.executor.window import SHARED_TARGET_DELAY_MS, TARGET_DELAY_MS
 
 Stage: TypeAlias = Literal["claim", "draw", "check", "settle"]
 
@@ -25,9 +25,6 @@ _QUEUED_TASK_COUNT: Final = 6
 # A task's data passes a relay, a link and a decoder in each of a batch's hops, and many times in
 # its check. On 36 machines, a full batch took 250 ms longer than a small one without any queue.
 _TRANSFER_TASK_COUNT: Final = 24
-# Every request waits in the nodes' queues. So beside a flow without a backlog, their delay counts
-# this many times. That of the log does not, since a smaller window hardly relieves a slow log.
-_SHARED_POOL_WEIGHT: Final = 3
 # A batch waits for this many iterations of its gateway's loop. A smaller window would shorten them
 # only by making that loop less efficient, and not at all if its machine is busy with other work.
 _LOOP_ITERATION_COUNT: Final = 12
@@ -130,5 +127,6 @@ class Delays:
         # The operator's cost is per batch, so the pacing relieves it, and a smaller window hardly.
         operator_ms = min(log_delay_ms + lag_ms, max(delay_ms, 0.0), _MAX_ALLOWANCE_MS)
         if is_pool_shared:
-            return delay_ms - operator_ms + (operator_ms - target_ms) / _SHARED_POOL_WEIGHT
+            # The other requests wait for the operator too, so a third of its delay counts.
+            return delay_ms - 2 / 3 * operator_ms - SHARED_TARGET_DELAY_MS
         return delay_ms - operator_ms - target_ms

@@ -223,6 +223,8 @@ class Executor:
         if not self.scheduler.queue.flows or now_ms < self._retry_time_ms:
             return effects
         if self._is_log_stalled(now_ms):
+            for running_plan in self.scheduler.plans:
+                running_plan.has_stalled = True
             return effects
         model_ids = set(filter(self.detector.can_reach_quorum, self._epoch.manifests))
         while plan := self.scheduler.plan_batch(model_ids, now_ms):

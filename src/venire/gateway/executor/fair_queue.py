@@ -20,6 +20,9 @@ class FlowKey(NamedTuple):
     is_bulk: bool
     is_demoted: bool = False
 
+    def is_backlog(self) -> bool:
+        return self.is_bulk or self.is_demoted
+
 
 def get_flow_key(request: Request) -> FlowKey:
     return FlowKey(request.tenant_id, request.model_id, request.is_bulk, request.is_demoted)

@@ -17,13 +17,18 @@ from venire.gateway.executor.latency import (
 )
 from venire.gateway.executor.loads import NodeLoads
 from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS, Request
-from venire.gateway.executor.window import PIPELINE_DEPTH, TARGET_DELAY_MS, Window
+from venire.gateway.executor.window import (
+    PIPELINE_DEPTH,
+    SHARED_TARGET_DELAY_MS,
+    TARGET_DELAY_MS,
+    Window,
+)
 from venire.protocol.epochs import Epoch
-from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
+from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_BATCH_SIZE, SEGMENT_COUNT
 
 # Between the partial batches of a network's only gateway. Every signer checks every batch, and
 # the sum of that cost and of the requests' wait is least if it grows as the root of their count.
-_BATCH_INTERVAL_MS: Final = 60
+_BATCH_INTERVAL_MS: Final = 62
 # Load lengthens that interval up to this many times, and to at most 1 s. Twelve gateways' small
 # batches then about fit two cores.
 _MAX_INTERVAL_FACTOR: Final = 7.5
@@ -47,6 +52,7 @@ class BatchPlan:
     delays: BatchDelays
     peak_cost_ms: float = 0.0  # The most that the window has held while it ran.
     is_deferred: bool = False  # Whether it has waited for another gateway's batch.
+    has_stalled: bool = False  # Whether the log has stalled while it ran.
 
 
 class Scheduler:
@@ -159,7 +165,7 @@ class Scheduler:
             is_long = flow.cost_ms - request.cost_ms > limit_ms
             if not request.is_bulk and (is_long or flow.batch_share > 1):
                 self.queue.demote_flow(key)
-                self._backlogs.record_demotion(key)
+                self._backlogs.record_demotion(key, now_ms)
 
     def remove_requests(self, request_keys: Iterable[bytes]) -> None:
         """Most of `request_keys` may be other gateways'."""
@@ -186,7 +192,9 @@ class Scheduler:
         if not flows or (is_serial and not all(plan.is_deferred for plan in self.plans)):
             return None
         extra_count = sum([plan.is_beyond_window for plan in self.plans])
-        free_ms = self.window.size_ms - self.window.running_cost_ms - TASK_OVERHEAD_MS
+        # The pacing of a shared window keeps its size in flight on average, and so more at times.
+        size_ms = self.window.size_ms * (1.5 if self._backlogs.is_pool_shared() else 1)
+        free_ms = size_ms - self.window.running_cost_ms - TASK_OVERHEAD_MS
         limit_ms = self._get_cost_limit_ms()
         is_open = free_ms >= min(limit_ms, FULL_BATCH_COST_MS) / 2 or extra_count == len(self.plans)
         if not is_open and extra_count >= PIPELINE_DEPTH:
@@ -202,6 +210,7 @@ class Scheduler:
         if not keys:
             return None
         model_id = self.queue.find_next_request(keys).model_id
+        limit_ms = min(limit_ms, self._compute_paced_cost_ms(model_id, now_ms))
         # A tenant's backlog has the same share, so this leaves room for all of these flows.
         min_ms = 2 * sum([flows[key].cost_ms for key in sparse_keys if key.model_id == model_id])
         limit_ms = min(max(limit_ms, min_ms), self._compute_max_cost_ms(model_id))
@@ -210,31 +219,39 @@ class Scheduler:
 
     def finish_batch(self, plan: BatchPlan, now_ms: float) -> None:
         """Adjust the window, and queue anew the requests that have no outcome."""
+        # A stall of the log says nothing about the capacity.
+        if not plan.has_stalled:
+            self._adjust_window(plan, now_ms)
+        self.window.running_cost_ms -= plan.cost_ms + TASK_OVERHEAD_MS
+        self.plans.remove(plan)
+        if not (plan.is_deferred or all(request.is_active for request in plan.requests)):
+            self.duration.add_sample(cost_ms=plan.cost_ms, duration_ms=now_ms - plan.start_time_ms)
+        for request in plan.requests:
+            if request.is_active:
+                self.queue.push_request(request)
+
+    def _adjust_window(self, plan: BatchPlan, now_ms: float) -> None:
         window, duration_ms = self.window, now_ms - plan.start_time_ms
+        is_pool_shared = self._backlogs.is_pool_shared()
         excess_ms = self.delays.record_batch(
             plan.delays,
             max_task_ms=max([item.task_ms for item in self.plans]),
-            is_pool_shared=self._backlogs.is_pool_shared(),
+            is_pool_shared=is_pool_shared,
             is_minimal=window.is_minimal(),
         )
-        has_backlog = any(key.is_bulk or key.is_demoted for key in self.queue.flows)
-        if has_backlog and not self._backlogs.is_pool_shared():
+        has_backlog = any(key.is_backlog() for key in self.queue.flows)
+        if has_backlog:
             excess_ms -= self._compute_extra_delay_ms(duration_ms - excess_ms)
-        window.finish_batch(
+        window.add_sample(
             plan.cost_ms + TASK_OVERHEAD_MS,
             start_size_ms=plan.start_size_ms,
             peak_cost_ms=plan.peak_cost_ms,
             duration_ms=duration_ms,
             excess_ms=excess_ms,
             has_backlog=has_backlog,
+            is_pool_shared=is_pool_shared,
             now_ms=now_ms,
         )
-        self.plans.remove(plan)
-        if not (plan.is_deferred or all(request.is_active for request in plan.requests)):
-            self.duration.add_sample(cost_ms=plan.cost_ms, duration_ms=duration_ms)
-        for request in plan.requests:
-            if request.is_active:
-                self.queue.push_request(request)
 
     def _compute_extra_delay_ms(self, target_duration_ms: float) -> float:
         """Return by how much the target rises for a gateway that falls behind.
@@ -243,12 +260,15 @@ class Scheduler:
         pool. And below a pipeline of full batches, a smaller window only costs efficiency, while
         interactive requests might as well wait in the network as in this queue.
         """
-        extra_ms: float = target_duration_ms * min(max(self.rate_ratio, 1) ** (1 / 3) - 1, 1 / 2)
         # A burst waits as long, but has arrived at once, and is no lasting shortfall.
         flows = [flow for key, flow in self.queue.flows.items() if key.is_demoted]
         wait_ms = max([flow.measure_arrival_range_ms() for flow in flows], default=0.0)
+        wait_ms = min(wait_ms, 2 * TARGET_DELAY_MS)
         missing_share = max(1 - self.window.size_ms / PIPELINE_DEPTH / FULL_BATCH_COST_MS, 0.0)
-        return extra_ms + missing_share * min(wait_ms, 2 * TARGET_DELAY_MS)
+        if self._backlogs.is_pool_shared():
+            return missing_share * SHARED_TARGET_DELAY_MS * (1 + wait_ms / TARGET_DELAY_MS)
+        extra_ms: float = target_duration_ms * min(max(self.rate_ratio, 1) ** (1 / 3) - 1, 1 / 2)
+        return extra_ms + missing_share * wait_ms
 
     def _get_backlog_ms(self, key: FlowKey) -> float:
         flow = self.queue.flows.get(key._replace(is_demoted=not key.is_bulk))
@@ -278,6 +298,13 @@ class Scheduler:
     def _get_interval_ms(self) -> float:
         return _BATCH_INTERVAL_MS * math.sqrt(len(self._epoch.policy.gateways))
 
+    def _compute_paced_cost_ms(self, model_id: bytes, now_ms: float) -> float:
+        """Return the cost that a shared window's rate allows since the model's latest batch."""
+        if not self._backlogs.is_pool_shared():
+            return math.inf
+        waited_ms = now_ms - self._start_times_ms.get(model_id, -math.inf)
+        return max(self.window.estimate_capacity_ms(waited_ms) - TASK_OVERHEAD_MS, 0.0)
+
     def _is_due(self, model_id: bytes, limit_ms: float, now_ms: float) -> bool:
         """A batch costs about 200 signatures whatever its size, so a partial one waits for more.
 
@@ -285,31 +312,52 @@ class Scheduler:
         few callers may all be waiting for their answers, so it waits only in proportion to the
         previous batch. `limit_ms` is the cost that the window allows.
         """
-        flows = [flow for key, flow in self.queue.flows.items() if key.model_id == model_id]
-        cost_ms = sum([flow.cost_ms for flow in flows])
-        is_full = sum([flow.batch_share for flow in flows]) >= 1
-        if limit_ms >= FULL_BATCH_COST_MS and (
-            is_full or cost_ms >= self._compute_max_cost_ms(model_id)
-        ):
-            return True
+        flows = {key: flow for key, flow in self.queue.flows.items() if key.model_id == model_id}
+        if not flows:
+            return False
+        cost_ms = sum([flow.cost_ms for flow in flows.values()])
+        backlog_ms = sum([flow.cost_ms for key, flow in flows.items() if key.is_backlog()])
+        count = sum([len(flow.entries) for flow in flows.values()])
+        share = max(sum([flow.batch_share for flow in flows.values()]), count / MAX_BATCH_SIZE)
+        full_ms = min(cost_ms / share, self._compute_max_cost_ms(model_id))
         waited_ms = now_ms - self._start_times_ms.get(model_id, -math.inf)
-        interval_ms, gateway_count = self._get_interval_ms(), self.window.gateway_count
-        if cost_ms >= limit_ms > 2 * TASK_OVERHEAD_MS:
+        interval_ms, loaded_ms = self._get_interval_ms(), self._compute_loaded_interval_ms(model_id)
+        paced_ms = self._compute_paced_cost_ms(model_id, now_ms)
+        if paced_ms < min(backlog_ms, full_ms, limit_ms or math.inf):
+            # The backlog's part grows with the wait, which only the other requests can end.
+            if backlog_ms == cost_ms:
+                return False
+            limit_ms, loaded_ms = min(limit_ms, paced_ms), max(loaded_ms, 0.8 * TARGET_DELAY_MS)
+        elif limit_ms >= FULL_BATCH_COST_MS and cost_ms >= full_ms:
+            return True
+        elif cost_ms >= limit_ms > 2 * TASK_OVERHEAD_MS:
             # It cannot grow, and waits only so that the batches in transit are evenly spaced.
             return waited_ms >= interval_ms * (1 - 1 / self.count_overlapping_batches())
-        factor = min(2 * self.delays.load**2, 1) * _MAX_INTERVAL_FACTOR
-        loaded_ms = min(factor * interval_ms, 2 * TARGET_DELAY_MS)
-        loaded_ms *= 1 - min(cost_ms, limit_ms) / FULL_BATCH_COST_MS
+        cost_ms = min(cost_ms, limit_ms)
+        interval_ms *= 1 - min(cost_ms / full_ms, 1) / 2
         if not self.plans:
-            network_count = (self._last_request_count - 1) * gateway_count
+            network_count = (self._last_request_count - 1) * self.window.gateway_count
             interval_ms *= min(network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS, 1.0)
-        return waited_ms >= max(interval_ms, loaded_ms)
+        return waited_ms >= max(interval_ms, loaded_ms * (1 - cost_ms / FULL_BATCH_COST_MS))
+
+    def _compute_loaded_interval_ms(self, model_id: bytes) -> float:
+        """Return the interval between the smallest batches.
+
+        The load is known only when a batch ends. As in Nagle's algorithm, the number of running
+        batches shows congestion sooner.
+        """
+        running_count = sum([plan.delays.model_id == model_id for plan in self.plans])
+        factor = max(
+            min(2 * self.delays.load**2, 1) * _MAX_INTERVAL_FACTOR,
+            2 * running_count / self.count_overlapping_batches() - 1,
+        )
+        return min(factor * self._get_interval_ms(), 2 * TARGET_DELAY_MS)
 
     def _is_sparse(self, key: FlowKey, now_ms: float) -> bool:
         """Return whether the flow has no backlog, or only a few requests follow its burst."""
         if not self._backlogs.has_backlog(key):
             return True
-        if key.is_bulk or key.is_demoted or self.queue.get_missed_timeout_ms(key):
+        if key.is_backlog() or self.queue.get_missed_timeout_ms(key):
             return False
         flow = self.queue.flows[key]
         waited_ms = now_ms - flow.entries[0][-1].arrival_time_ms

@@ -12,6 +12,8 @@ from venire.protocol.limits import SEGMENT_COUNT
 
 # How long a batch may queue in all its stages: half of the 1 s that defines a sustained rate.
 TARGET_DELAY_MS: Final = 500.0
+# The same while requests without a backlog arrive beside one. Their p99 is then about 500 ms.
+SHARED_TARGET_DELAY_MS: Final = TARGET_DELAY_MS / 8
 # Of this many batches, one each executes, is checked and waits for the log.
 PIPELINE_DEPTH: Final = 3
 # A shorter batch counts as this long, so that a window grows at most about tenfold.
@@ -30,6 +32,7 @@ class Window:
         self.running_cost_ms = 0.0
         self._target_duration_ms = TARGET_DELAY_MS  # Of the latest batch.
         self._finish_time_ms = 0.0
+        self._is_pool_shared = False  # When the latest batch ended.
 
     def is_minimal(self) -> bool:
         return self.size_ms <= 1.5 * TASK_OVERHEAD_MS
@@ -38,7 +41,7 @@ class Window:
         """Return the cost that this window finishes in `duration_ms`."""
         return self.size_ms * duration_ms / self._target_duration_ms
 
-    def finish_batch(
+    def add_sample(
         self,
         cost_ms: float,
         *,
@@ -47,6 +50,7 @@ class Window:
         duration_ms: float,
         excess_ms: float,
         has_backlog: bool,
+        is_pool_shared: bool,
         now_ms: float,
     ) -> None:
         """Adjust the size to a batch that ends.
@@ -55,7 +59,8 @@ class Window:
         while it ran. `excess_ms` is its queueing delay less its target, and can be negative.
 
         By Little's law, scaling the work in flight scales a batch's duration by at most as much.
-        The size is a moving average of that estimate, and at most halves in one round trip.
+        The size is a moving average of that estimate, and at most halves in one round trip. Once
+        the pool is shared, the target is far lower, so the first estimate lowers the size at once.
         """
         # A size that is not used is not tested, and the other gateways may be as idle as this one.
         busy_share = min(duration_ms / max(now_ms - self._finish_time_ms, 1), 1)
@@ -69,6 +74,11 @@ class Window:
         # As in FAST TCP, an increase that favors small windows makes all gateways' converge.
         estimate_ms += math.sqrt(estimate_ms * TASK_OVERHEAD_MS) / 8
         weight = max(cost_ms / peak_cost_ms, _MIN_WEIGHT)
-        self.size_ms += weight * (max(estimate_ms, start_size_ms / 2) - self.size_ms)
-        self.size_ms = max(self.size_ms, TASK_OVERHEAD_MS)
-        self.running_cost_ms -= cost_ms
+        if not is_pool_shared:
+            estimate_ms = max(estimate_ms, start_size_ms / 2)
+        else:
+            # An overshoot delays the other requests, and a low target makes the estimates noisy.
+            estimate_ms = min(estimate_ms, 2 * start_size_ms)
+            weight = 0.4 * weight if self._is_pool_shared or estimate_ms > self.size_ms else 1
+        self._is_pool_shared = is_pool_shared
+        self.size_ms = max(self.size_ms + weight * (estimate_ms - self.size_ms), TASK_OVERHEAD_MS)
