@@ -1,6 +1,7 @@
 """Hard cases of `benchmarks.executor` on small pools. The times are virtual, and repeat exactly."""
 
 from dataclasses import replace
+from itertools import chain
 
 import pytest
 
@@ -77,3 +78,28 @@ def test_delay_of_the_log_does_not_close_the_window():
     case = replace(CASES["peak"], node_count=100, gateway_count=1, log_delay_ms=900, duration_s=8)
     _, results = run_case(replace(case, loads=(Load("steady", 20_000),)))
     assert None not in results["steady"]
+
+
+def test_backlog_keeps_most_of_its_rate_and_delays_interactive_requests_little():
+    backlog, quiet = CASES["small-pool-beside-interactive"].loads
+    backlog = replace(backlog, concurrency=4_000)
+    case = replace(CASES["small-pool-backlog"], slowdown=5, warm_up_s=2, duration_s=4)
+    counts = []
+    for loads in [(backlog,), (backlog, quiet)]:
+        network = ModeledNetwork(replace(case, loads=loads))
+        network.clock.run_until(network.end_ms)
+        results = network.clients.results
+        counts.append(sum(end > network.start_ms for _, end, _ in chain(*results.values())))
+    assert counts[1] > 0.75 * counts[0]
+    assert max(end - start for start, end, _ in results["quiet"] if start > network.start_ms) < 800
+
+
+def test_stall_of_the_log_changes_neither_the_window_nor_the_load():
+    case = replace(CASES["peak"], node_count=50, gateway_count=1, strategy="none", paused_share=0)
+    network = ModeledNetwork(replace(case, loads=(Load("steady", 6_000),), warm_up_s=0, stall_s=3))
+    scheduler = network.gateways[0].executor.scheduler
+    network.clock.run_until(4_900)
+    size_ms, stalled_plans = scheduler.window.size_ms, set(scheduler.plans)
+    while stalled_plans.intersection(scheduler.plans):
+        network.clock.run_until(network.clock.now_ms + 10)
+    assert stalled_plans and scheduler.window.size_ms >= size_ms and scheduler.delays.load < 0.25

@@ -42,6 +42,20 @@ def test_stall_at_most_halves_the_window():
     assert 20 <= window.size_ms < 40
 
 
+def test_window_falls_to_its_estimate_at_once_when_the_pool_becomes_shared():
+    window = Window(gateway_count=3)
+    window.size_ms = 100.0
+    finish_window(window, 6_000, is_pool_shared=True)
+    assert window.size_ms == pytest.approx(10, rel=0.1)
+
+
+def test_window_of_a_shared_pool_at_most_doubles_in_a_round_trip():
+    window = Window(gateway_count=3)
+    window.size_ms = 10.0
+    finish_window(window, 60, is_pool_shared=True)
+    assert 15 < window.size_ms <= 20
+
+
 @pytest.mark.parametrize(("timer_interval_ms", "is_over_target"), [(3, True), (50, False)])
 def test_lag_of_the_gateways_own_loop_is_no_queue_of_the_pool(timer_interval_ms, is_over_target):
     delays = Delays()

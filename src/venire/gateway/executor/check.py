@@ -82,7 +82,8 @@ class Check:
         """`congestion` is the queueing delay as a share of its target, up to 1.
 
         Redundant tasks lengthen that queue, so at 1 they cover only the median number of failures.
-        An extension takes a round trip, so it must be rarer the more batches one overlaps.
+        An extension takes a round trip, so it must be rarer the more batches one overlaps. It
+        may be five times as likely for a long task, since those use most of a pool's time.
         """
         assert task.draw is not None
         self.task = task
@@ -94,9 +95,9 @@ class Check:
         self._task_ms = task_ms
         self._reference_ms = reference_ms
         self._load_ms = load_ms
-        self._extension_probability = (
-            max(congestion**2 / 2, _MIN_EXTENSION_PROBABILITY) / overlap_count**2
-        )
+        is_long = task_ms >= latency.ACKNOWLEDGEMENT_THRESHOLD_MS
+        min_probability = _MIN_EXTENSION_PROBABILITY * (5 if is_long else 1)
+        self._extension_probability = max(congestion**2 / 2, min_probability) / overlap_count**2
         self._congestion = congestion
         self._detector = detector
         self._optimism = optimism
