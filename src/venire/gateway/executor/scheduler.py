@@ -200,20 +200,23 @@ class Scheduler:
         if not is_open and extra_count >= PIPELINE_DEPTH:
             return None
         limit_ms = min(limit_ms, max(free_ms, limit_ms / 2)) * is_open
-        model_ids = {key for key in usable_model_ids if self._is_due(key, limit_ms, now_ms)}
-        if not model_ids:
+        limits_ms = {
+            model_id: min(limit_ms, self._compute_paced_cost_ms(model_id, now_ms))
+            for model_id in usable_model_ids
+            if self._is_due(model_id, limit_ms, now_ms)
+        }
+        if not limits_ms:
             return None
         self._backlogs.record_queued_flows(flows, now_ms)
         sparse_keys = [key for key in flows if self._is_sparse(key, now_ms)]
         self._backlogs.record_sparse_flows(sparse_keys, now_ms)
-        keys = [key for key in (flows if is_open else sparse_keys) if key.model_id in model_ids]
+        keys = [key for key in (flows if is_open else sparse_keys) if key.model_id in limits_ms]
         if not keys:
             return None
         model_id = self.queue.find_next_request(keys).model_id
-        limit_ms = min(limit_ms, self._compute_paced_cost_ms(model_id, now_ms))
         # A tenant's backlog has the same share, so this leaves room for all of these flows.
         min_ms = 2 * sum([flows[key].cost_ms for key in sparse_keys if key.model_id == model_id])
-        limit_ms = min(max(limit_ms, min_ms), self._compute_max_cost_ms(model_id))
+        limit_ms = min(max(limits_ms[model_id], min_ms), self._compute_max_cost_ms(model_id))
         requests = self.queue.take_requests(model_id, limit_ms, is_strict=not is_open)
         return self._start_batch(requests, now_ms, is_beyond_window=not is_open)
 
@@ -317,8 +320,9 @@ class Scheduler:
             return False
         cost_ms = sum([flow.cost_ms for flow in flows.values()])
         backlog_ms = sum([flow.cost_ms for key, flow in flows.items() if key.is_backlog()])
-        count = sum([len(flow.entries) for flow in flows.values()])
-        share = max(sum([flow.batch_share for flow in flows.values()]), count / MAX_BATCH_SIZE)
+        share = sum([flow.batch_share for flow in flows.values()])
+        if self._backlogs.is_pool_shared():  # The larger batches of bulk items take too long.
+            share = max(share, sum([len(flow.entries) for flow in flows.values()]) / MAX_BATCH_SIZE)
         full_ms = min(cost_ms / share, self._compute_max_cost_ms(model_id))
         waited_ms = now_ms - self._start_times_ms.get(model_id, -math.inf)
         interval_ms, loaded_ms = self._get_interval_ms(), self._compute_loaded_interval_ms(model_id)
