@@ -83,7 +83,7 @@ def test_delay_of_the_log_does_not_close_the_window():
 def test_backlog_keeps_most_of_its_rate_and_delays_interactive_requests_little():
     backlog, quiet = CASES["small-pool-beside-interactive"].loads
     backlog = replace(backlog, concurrency=4_000)
-    case = replace(CASES["small-pool-backlog"], slowdown=5, warm_up_s=2, duration_s=4)
+    case = replace(CASES["small-pool-backlog"], slowdown=5, warm_up_s=4, duration_s=5)
     counts = []
     for loads in [(backlog,), (backlog, quiet)]:
         network = ModeledNetwork(replace(case, loads=loads))
