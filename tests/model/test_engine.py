@@ -21,7 +21,13 @@ from venire.model.architecture import (
 )
 from venire.model.engine import Engine
 from venire.model.features import extract_buckets
-from venire.model.kernels.backends import BACKENDS, Avx2Backend, list_supported_backends
+from venire.model.kernels import winograd
+from venire.model.kernels.backends import (
+    BACKENDS,
+    Avx2Backend,
+    Avx512VnniBackend,
+    list_supported_backends,
+)
 from venire.model.kernels.compiler import OUTPUT_BUFFER, compile_kernel, define_intrinsic
 from venire.model.kernels.target import resolve_features
 from venire.model.kernels.vectors import VECTOR_SIZE_BYTES, VectorBuilder
@@ -72,6 +78,26 @@ def test_int16_sums_are_exact_on_both_sides_of_their_bounds(
     ]
     expected = ReferenceEngine(model).run_segment(1, activations)
     assert Engine(model, Avx2Backend).run_segment(1, activations) == expected
+
+
+@pytest.mark.skipif(Avx512VnniBackend not in list_supported_backends(), reason="needs AVX-512")
+@pytest.mark.parametrize(("minimum", "maximum"), [(-64, 64), (-65, 64), (-64, 65)])
+def test_winograd_product_is_exact_up_to_its_bounds(monkeypatch, minimum, maximum):
+    """Extreme weights and activations give hidden values of 0 and 127."""
+    monkeypatch.setattr(winograd, "detect_target_name", lambda: "znver5")
+    weights, random = generate_model("random").weights, np.random.default_rng(2)
+    weights = weights._replace(
+        project_weights=weights.project_weights.clip(minimum, maximum),
+        expand_bias=weights.expand_bias // 512,
+        project_bias=weights.project_bias // 512,
+    )
+    model = build_model(weights, ["first", "second", "third"])
+    engine = Engine(model, Avx512VnniBackend)
+    assert engine._network.uses_winograd == (maximum - minimum == 128)
+    activations = [
+        generate_int8(random, ACTIVATION_SIZE_BYTES, pattern).tobytes() for pattern in PATTERNS
+    ]
+    assert engine.run_segment(1, activations) == ReferenceEngine(model).run_segment(1, activations)
 
 
 def test_vector_division_is_exact_for_every_norm():

@@ -18,6 +18,7 @@ from venire.model.kernels.layout import (
     pack_head,
     pack_segments,
 )
+from venire.model.kernels.winograd import is_winograd_usable
 from venire.model.segments import Footprint, SegmentCache
 from venire.model.transformer.engine import TunedEncoder, estimate_encoder_footprint
 from venire.model.weights import Model, Outline, Weights, derive_earlier_model
@@ -81,11 +82,12 @@ class TunedMixer:
     def __init__(self, weights: Weights, backend: type[Backend]) -> None:
         self._embed_texts = compile_embedding_kernel()
         run_lengths = choose_run_lengths(weights) if backend is Avx2Backend else None
-        self._run_layers = compile_layer_kernel(backend, run_lengths)  # type: ignore[arg-type]
+        self.uses_winograd = is_winograd_usable(weights, backend)
+        self._run_layers = compile_layer_kernel(backend, run_lengths, self.uses_winograd)  # type: ignore[arg-type]
         self._run_head = compile_head_kernel()
 
         self._embeddings = copy_to_huge_pages(weights.embeddings.tobytes())
-        self._segments = pack_segments(weights, backend, run_lengths)
+        self._segments = pack_segments(weights, backend, run_lengths, self.uses_winograd)
         self._head = pack_head(weights)
         self._logits_size_bytes = weights.head_bias.nbytes
 

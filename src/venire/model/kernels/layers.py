@@ -36,6 +36,7 @@ from venire.model.kernels.vectors import (
     VECTOR_SIZE_BYTES,
     WORD_SIZE_BYTES,
 )
+from venire.model.kernels.winograd import WINOGRAD_RUN_LENGTH, WinogradBackend
 
 # About 500 cycles of computation, which covers the latency of main memory.
 PREFETCH_DISTANCE_BYTES: Final = 4096
@@ -55,7 +56,7 @@ class LayerEmitter:
     The state is one vector per pair of channels: int16 [token, channel].
     """
 
-    project_run_length = 1
+    expand_run_length = project_run_length = 1
 
     def __init__(self, backend: Backend, token_backend: Backend | None = None) -> None:
         self.backend = backend
@@ -157,6 +158,7 @@ class LayerEmitter:
 
     def multiply_tile(
         self,
+        backend: Backend,
         cursor: ir.Value,
         inputs: ir.Value,
         input_count: int,
@@ -164,7 +166,7 @@ class LayerEmitter:
         add_run: RunAdder,
     ) -> list[ir.Value]:
         """Return the accumulators of the next `tile_size` output channels."""
-        backend, builder = self.backend, self.builder
+        builder = self.builder
         biases = backend.broadcast_row(self.read_row(cursor, backend.tile_size))
         totals = [backend.allocate_variable(bias) for bias in biases]
 
@@ -186,13 +188,15 @@ class LayerEmitter:
         return self.backend.accumulate_rows(totals, rows)
 
     def expand_channels(self, cursor: ir.Value) -> None:
-        self.emit_expansion(cursor, 1, self.add_run)
+        self.emit_expansion(cursor, self.expand_run_length, self.add_run)
 
     def emit_expansion(self, cursor: ir.Value, run_length: int, add_run: RunAdder) -> None:
         backend = self.backend
         group_size, group_count = backend.group_size, backend.tile_size // backend.group_size
         with backend.emit_loop(HIDDEN_CHANNEL_COUNT // backend.tile_size) as tile_index:
-            totals = self.multiply_tile(cursor, self.normalized, CHANNEL_COUNT, run_length, add_run)
+            totals = self.multiply_tile(
+                backend, cursor, self.normalized, CHANNEL_COUNT, run_length, add_run
+            )
             tile = self.select_block(self.hidden, tile_index, group_count)
             for index in range(group_count):
                 group = totals[index * group_size : (index + 1) * group_size]
@@ -201,9 +205,32 @@ class LayerEmitter:
     def project_channels(self, cursor: ir.Value) -> None:
         with self.backend.emit_loop(CHANNEL_COUNT // self.backend.tile_size) as tile_index:
             totals = self.multiply_tile(
-                cursor, self.hidden, HIDDEN_CHANNEL_COUNT, self.project_run_length, self.add_run
+                self.backend,
+                cursor,
+                self.hidden,
+                HIDDEN_CHANNEL_COUNT,
+                self.project_run_length,
+                self.add_run,
             )
             self.add_residual(tile_index, self.backend.collect_pairs(totals, PROJECT_SHIFT))
+
+
+class WinogradLayerEmitter(LayerEmitter):
+    expand_run_length = 2
+
+    def project_channels(self, cursor: ir.Value) -> None:
+        backend = WinogradBackend(self.builder)
+        term = backend.compute_input_term(self.hidden, HIDDEN_CHANNEL_COUNT // backend.group_size)
+
+        def add_run(totals: Vectors, rows: Iterable[Row], run_index: ir.Value) -> Vectors:
+            return backend.accumulate_rows(totals, rows)
+
+        with backend.emit_loop(CHANNEL_COUNT // backend.tile_size) as tile_index:
+            totals = self.multiply_tile(
+                backend, cursor, self.hidden, HIDDEN_CHANNEL_COUNT, WINOGRAD_RUN_LENGTH, add_run
+            )
+            totals = list(map(self.builder.sub, totals, backend.replicate_operand(term)))
+            self.add_residual(tile_index, backend.collect_pairs(totals, PROJECT_SHIFT))
 
 
 class ByteLayerEmitter(LayerEmitter):
@@ -272,7 +299,7 @@ class ByteLayerEmitter(LayerEmitter):
 
 @cache
 def compile_layer_kernel(
-    backend_type: type[Backend], run_lengths: RunLengths | None
+    backend_type: type[Backend], run_lengths: RunLengths | None, uses_winograd: bool
 ) -> Callable[[memoryview, bytearray], None]:
     """Return a function that applies one segment's packed `weights` to `activations` in place."""
 
@@ -281,7 +308,8 @@ def compile_layer_kernel(
         builder: ir.IRBuilder, weights: ir.Value, activations: ir.Value, request_count: ir.Value
     ) -> None:
         backend = backend_type(builder)
-        emitter = ByteLayerEmitter(backend, run_lengths) if run_lengths else LayerEmitter(backend)
+        emitter_type = WinogradLayerEmitter if uses_winograd else LayerEmitter
+        emitter = ByteLayerEmitter(backend, run_lengths) if run_lengths else emitter_type(backend)
         with backend.emit_loop(request_count) as request_index:
             activation = backend.offset_pointer(activations, request_index, ACTIVATION_SIZE_BYTES)
             emitter.emit_segment(weights, activation)

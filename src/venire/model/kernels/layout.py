@@ -12,6 +12,7 @@ from venire.model.architecture import CHANNEL_COUNT, TOKEN_COUNT
 from venire.model.kernels.backends import Avx2ByteBackend, Backend
 from venire.model.kernels.byte_runs import RunLengths, compute_input_limits
 from venire.model.kernels.vectors import WORD_SIZE_BYTES
+from venire.model.kernels.winograd import WinogradBackend, offset_weights
 from venire.model.tensors import Tensor
 from venire.model.weights import Weights
 from venire.protocol.limits import SEGMENT_COUNT
@@ -46,7 +47,7 @@ def pack_tiles(
 
 
 def pack_segments(
-    weights: Weights, backend: type[Backend], run_lengths: RunLengths | None
+    weights: Weights, backend: type[Backend], run_lengths: RunLengths | None, uses_winograd: bool
 ) -> list[memoryview]:
     """Return, for each segment, the tiles of its layers' token, expand and project matrices."""
 
@@ -73,13 +74,17 @@ def pack_segments(
         # These weights get the zero point, instead of their inputs.
         backend, expand_weights, zero_point = Avx2ByteBackend, expand_weights ^ np.int8(-128), 0
     token_zero_point, tile_size = token_backend.zero_point, backend.tile_size
+    project_weights, project_bias = weights.project_weights, weights.project_bias
+    project_backend = WinogradBackend if uses_winograd else backend
+    if uses_winograd:
+        project_weights, project_bias = offset_weights(project_weights, project_bias)
     layers = zip(
         pack_layers(
             weights.token_weights, weights.token_bias, token_backend, TOKEN_COUNT, token_zero_point
         ),
         limits,
         pack_layers(expand_weights, weights.expand_bias, backend, tile_size, zero_point),
-        pack_layers(weights.project_weights, weights.project_bias, backend, tile_size, 0),
+        pack_layers(project_weights, project_bias, backend, project_backend.tile_size, 0),
         strict=True,
     )
     segments = _join_groups(list(map(b"".join, layers)), SEGMENT_COUNT)

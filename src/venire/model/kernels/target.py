@@ -29,3 +29,8 @@ def resolve_features(triple: str, cpu_name: str, feature_flags: str) -> set[str]
 
 def detect_target_features() -> set[str]:
     return resolve_features(*cpu_target.target_context.codegen().magic_tuple())
+
+
+def detect_target_name() -> str:
+    """Return LLVM's name of the CPU."""
+    return str(cpu_target.target_context.codegen().magic_tuple()[1])
