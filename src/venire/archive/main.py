@@ -18,6 +18,7 @@ from venire.service import run_service
 from venire.transport.messaging import encode_message
 
 _PR_SET_PDEATHSIG: Final = 1
+_EXIT_TIMEOUT_S: Final = 10.0
 
 
 def fork_archive(config: ArchiveConfig) -> socket.socket:
@@ -48,5 +49,19 @@ async def _serve_gateway(
         await archive.run(transport)
     except (VenireError, OSError) as error:
         needs_restart = archive is not None and archive.follower.needs_restart
-        transport.write(encode_message(ArchiveExit(str(error), needs_restart)))
+        await _send_last_message(transport, ArchiveExit(str(error), needs_restart))
         raise
+
+
+async def _send_last_message(transport: asyncio.Transport, message: ArchiveExit) -> None:
+    """Wait for the gateway to close. A write to a closed socket would make it discard `message`."""
+    if transport.is_closing():
+        return
+    reader = asyncio.StreamReader()
+    transport.set_protocol(asyncio.StreamReaderProtocol(reader))
+    transport.write(encode_message(message))
+    transport.write_eof()
+    with suppress(TimeoutError, OSError):
+        async with asyncio.timeout(_EXIT_TIMEOUT_S):
+            while await reader.read(2**16):
+                pass
