@@ -34,7 +34,8 @@ def test_unequal_pool_certifies_a_heavy_model_whose_cost_it_must_learn(strategy)
 
 def test_backlog_of_a_heavy_model_and_short_clauses_of_one_tenant_both_progress():
     loads = (Load("heavy", 9_000, model="heavy"), Load("short", 600, tenant="heavy"))
-    _, results = run_case(replace(VOLUNTEERS, loads=loads))
+    network, results = run_case(replace(VOLUNTEERS, loads=loads))
+    assert network.counts["asked"] < 45 * network.counts["committees"]
     assert None in results["heavy"] and None not in results["short"]
     assert sum(latency is not None for latency in results["heavy"]) > 400
 

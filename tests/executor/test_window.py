@@ -18,6 +18,7 @@ def finish_window(window, duration_ms, *, is_pool_shared=False):
             size_ms / 100,
             start_size_ms=size_ms,
             peak_cost_ms=size_ms,
+            mean_cost_ms=size_ms / 100,
             duration_ms=duration_ms,
             excess_ms=duration_ms - 100 - TARGET_DELAY_MS,
             has_backlog=True,

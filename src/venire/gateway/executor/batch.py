@@ -351,6 +351,7 @@ class Batch:
         draw = Draw(commit.commitment, draw_round.signature)
         if commit.are_claims_verified:
             self._record_time("draw", now_ms - commit.commit_time_ms)
+        max_task_ms = self._scheduler.compute_max_task_ms()
         for segments in self._spans:
             task = self._build_check_task(commit, segments)
             check = Check(
@@ -362,6 +363,7 @@ class Batch:
                 task_ms=self.plan.task_ms,
                 reference_ms=self.plan.reference_ms,
                 load_ms=self._load_ms,
+                margin_ms=latency.compute_margin_ms(self.plan.task_ms, max_task_ms),
                 congestion=min(self._scheduler.delays.load, 1.0),
                 overlap_count=self._scheduler.count_overlapping_batches(),
                 detector=self._detector,

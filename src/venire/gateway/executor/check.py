@@ -74,6 +74,7 @@ class Check:
         task_ms: float,
         reference_ms: float,
         load_ms: float,
+        margin_ms: float,
         congestion: float,
         overlap_count: float,
         detector: FailureDetector,
@@ -95,6 +96,7 @@ class Check:
         self._task_ms = task_ms
         self._reference_ms = reference_ms
         self._load_ms = load_ms
+        self._margin_ms = margin_ms
         is_long = task_ms >= latency.ACKNOWLEDGEMENT_THRESHOLD_MS
         min_probability = _MIN_EXTENSION_PROBABILITY * (5 if is_long else 1)
         self._extension_probability = max(congestion**2 / 2, min_probability) / overlap_count**2
@@ -385,14 +387,14 @@ class Check:
         if (draw_end_ms := self._times.tail.estimate_end_ms()) == math.inf:
             return
         max_end_ms = draw_end_ms * self._compute_backoff(0)
-        margin_ms, ends_ms = latency.compute_margin_ms(self._task_ms), {}
+        ends_ms = {}
         for send_time_ms, tail in self._tails.items():
-            end_ms = min(tail.estimate_end_ms(), max_end_ms) + margin_ms
+            end_ms = min(tail.estimate_end_ms(), max_end_ms) + self._margin_ms
             if send_time_ms + end_ms <= cutoff_ms:
                 ends_ms[send_time_ms] = end_ms
         # The queues have drained, so an extension is far quicker than the slowest vote was.
         task_ms = max(self._task_ms, self._times.finish.get_min_ms())
-        extension_ms = latency.MAX_SLOWDOWN * task_ms + margin_ms
+        extension_ms = latency.MAX_SLOWDOWN * task_ms + self._margin_ms
         for node, send_time_ms in self._awaited.items() if ends_ms else ():
             if send_time_ms not in ends_ms or node in self._unreliable:
                 continue
@@ -500,7 +502,7 @@ class Check:
         # A queue spreads the reply times. Without one, late nodes could raise the factor at will.
         factor *= 1 + (self._detector.timeout_factor - 1) * self._congestion
         service_ms = min(factor * median_ms, max(max_service_ms, median_ms))
-        return service_ms + latency.compute_margin_ms(self._task_ms) / 2
+        return service_ms + self._margin_ms / 2
 
     def _compute_max_finish_ms(self) -> float:
         """Return the longest time for which a promise is awaited."""

@@ -125,10 +125,13 @@ def compute_threshold_ms(task_ms: float, median_vote_ms: float) -> int:
     return max(ACKNOWLEDGEMENT_THRESHOLD_MS, round(2 * median_vote_ms * is_short))
 
 
-def compute_margin_ms(task_ms: float) -> float:
-    """Return how much longer than the others a member may take for its first message."""
-    vote_ms = min(MAX_SLOWDOWN * (task_ms + TASK_OVERHEAD_MS), ACKNOWLEDGEMENT_THRESHOLD_MS)
-    return max(vote_ms, task_ms / MAX_SLOWDOWN)
+def compute_margin_ms(task_ms: float, max_task_ms: float) -> float:
+    """Return how much longer than the others a member may take for its first message.
+
+    It may be in a step of another task, which takes up to `max_task_ms`.
+    """
+    vote_ms = max(MAX_SLOWDOWN * (task_ms + TASK_OVERHEAD_MS), max_task_ms)
+    return max(min(vote_ms, ACKNOWLEDGEMENT_THRESHOLD_MS), task_ms / MAX_SLOWDOWN)
 
 
 def count_round_trips(size_bytes: int) -> int:

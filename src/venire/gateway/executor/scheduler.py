@@ -102,6 +102,10 @@ class Scheduler:
         """Return the time after which another gateway's batch is late."""
         return max(TARGET_DELAY_MS * max(self.delays.load, 1), 2 * self.duration.median_ms)
 
+    def compute_max_task_ms(self) -> float:
+        """Return the longest task of the running batches. There must be one."""
+        return max([plan.task_ms for plan in self.plans])
+
     def count_overlapping_batches(self) -> float:
         """Return 1, plus the batches that start during another's round trips to the pool.
 
@@ -238,7 +242,7 @@ class Scheduler:
         is_pool_shared = self._backlogs.is_pool_shared()
         excess_ms = self.delays.record_batch(
             plan.delays,
-            max_task_ms=max([item.task_ms for item in self.plans]),
+            max_task_ms=self.compute_max_task_ms(),
             is_pool_shared=is_pool_shared,
             is_minimal=window.is_minimal(),
         )
@@ -249,6 +253,7 @@ class Scheduler:
             plan.cost_ms + TASK_OVERHEAD_MS,
             start_size_ms=plan.start_size_ms,
             peak_cost_ms=plan.peak_cost_ms,
+            mean_cost_ms=window.running_cost_ms / len(self.plans),
             duration_ms=duration_ms,
             excess_ms=excess_ms,
             has_backlog=has_backlog,

@@ -47,6 +47,7 @@ class Window:
         *,
         start_size_ms: float,
         peak_cost_ms: float,
+        mean_cost_ms: float,
         duration_ms: float,
         excess_ms: float,
         has_backlog: bool,
@@ -56,7 +57,8 @@ class Window:
         """Adjust the size to a batch that ends.
 
         `start_size_ms` is the size when it started, and `peak_cost_ms` the most that was in flight
-        while it ran. `excess_ms` is its queueing delay less its target, and can be negative.
+        while it ran. `excess_ms` is its queueing delay less its target, and can be negative. One
+        below `mean_cost_ms`, that of the running batches, weighs less: it may have overtaken them.
 
         By Little's law, scaling the work in flight scales a batch's duration by at most as much.
         The size is a moving average of that estimate, and at most halves in one round trip. Once
@@ -73,7 +75,7 @@ class Window:
         estimate_ms = tested_ms * max(1 - excess_ms / scaled_ms, 0)
         # As in FAST TCP, an increase that favors small windows makes all gateways' converge.
         estimate_ms += math.sqrt(estimate_ms * TASK_OVERHEAD_MS) / 8
-        weight = max(cost_ms / peak_cost_ms, _MIN_WEIGHT)
+        weight = max(cost_ms / peak_cost_ms, _MIN_WEIGHT * min(cost_ms / mean_cost_ms, 1))
         if not is_pool_shared:
             estimate_ms = max(estimate_ms, start_size_ms / 2)
         else:
