@@ -11,7 +11,8 @@ _BUSY_LIMITS: Final = 0.15, 0.001
 _IDLE_LIMITS: Final = 0.7, 0.005
 # An elastic slice that starts on time shows that the loop and its core have room, so the next one
 # gets a larger share. The share returns to its minimum if about a third of them are late.
-_ELASTIC_SHARES: Final = _BUSY_LIMITS[0], 0.6
+_MIN_ELASTIC_SHARE: Final = _BUSY_LIMITS[0]
+_MAX_ELASTIC_SHARE: Final = 0.6
 _MAX_LATENESS_S: Final = 0.002
 _SHARE_INCREMENT: Final = 0.01
 _SHARE_DECREASE_FACTOR: Final = 0.85
@@ -20,12 +21,10 @@ _SHARE_DECREASE_FACTOR: Final = 0.85
 class CpuBudget:
     """Runs blocks of synchronous work in arrival order, with a proportional pause after each."""
 
-    def __init__(self, *, elastic_shares: tuple[float, float] = _ELASTIC_SHARES) -> None:
-        """`elastic_shares` are the least and the largest share of elastic work."""
+    def __init__(self) -> None:
         self._lock = asyncio.Lock()
         self._resume_time_s = 0.0
-        self._min_share, self._max_share = elastic_shares
-        self._elastic_share = self._min_share
+        self._elastic_share = _MIN_ELASTIC_SHARE
 
     @asynccontextmanager
     async def acquire_slice(
@@ -39,9 +38,9 @@ class CpuBudget:
             start_time_s, start_cpu_time_s = time.monotonic(), time.thread_time()
             if is_busy and is_elastic:
                 if start_time_s - due_time_s < _MAX_LATENESS_S:
-                    share = min(self._elastic_share + _SHARE_INCREMENT, self._max_share)
+                    share = min(self._elastic_share + _SHARE_INCREMENT, _MAX_ELASTIC_SHARE)
                 else:
-                    share = max(self._elastic_share * _SHARE_DECREASE_FACTOR, self._min_share)
+                    share = max(self._elastic_share * _SHARE_DECREASE_FACTOR, _MIN_ELASTIC_SHARE)
                 self._elastic_share = share
             try:
                 yield start_time_s + duration_s

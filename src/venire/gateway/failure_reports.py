@@ -34,6 +34,8 @@ from venire.transport.revocation import RevocationSet
 _REPORT_INTERVAL_S: Final = 0.1
 # In intervals of the receiver's loop, so that its own stall expires nothing.
 _EXPIRY_INTERVAL_COUNT: Final = 20
+# A report without news is repeated after this many intervals.
+_REPEAT_INTERVAL_COUNT: Final = _EXPIRY_INTERVAL_COUNT // 4
 _MAX_ANNOUNCEMENT_COUNT: Final = 4  # In one report. Older ones are dropped.
 _MAX_REPORT_SIZE_BYTES: Final = (
     MAX_REFERENCE_SIZE // 8
@@ -107,6 +109,7 @@ class ReportExchange:
         self._dialers = DialerSet(self._dial_gateway)
         self._subscriptions: dict[str, _Subscription] = {}
         self._report = FailureReport(b"", [])
+        self._sent_frame, self._omitted_count = b"", 0
         self._names: list[str] = []  # Of the other gateways.
         self._unsent: deque[BatchAnnouncement] = deque(maxlen=_MAX_ANNOUNCEMENT_COUNT)
         rate = _EARLY_REPORTS_PER_SECOND
@@ -155,7 +158,10 @@ class ReportExchange:
             replace(self._report, announcements=tuple(self._unsent), loads=loads)
         )
         self._unsent.clear()
-        self._publish_report(frame, self._names)
+        self._omitted_count += 1
+        if frame != self._sent_frame or loads or self._omitted_count >= _REPEAT_INTERVAL_COUNT:
+            self._sent_frame, self._omitted_count = frame, 0
+            self._publish_report(frame, self._names)
 
     def _handle_report(self, name: str, report: FailureReport) -> None:
         if report.loads:

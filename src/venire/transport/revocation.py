@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from venire.files import write_file_atomically
+from venire.runtime import sleep_aligned
 from venire.transport.authority import is_issued_by
 from venire.transport.framing import FrameConnection
 from venire.transport.tls import RELOAD_INTERVAL_S, TlsError
@@ -131,7 +132,7 @@ class RevocationSet:
             await self.poll_file()
 
     async def poll_file(self) -> None:
-        await asyncio.sleep(RELOAD_INTERVAL_S)
+        await sleep_aligned(RELOAD_INTERVAL_S)
         try:
             self.synchronize_file()
         except (OSError, TlsError) as error:

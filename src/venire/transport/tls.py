@@ -13,6 +13,7 @@ from typing import Final
 import msgspec
 
 from venire.errors import VenireError
+from venire.runtime import sleep_aligned
 
 logger = logging.getLogger(__name__)
 
@@ -96,7 +97,7 @@ async def reload_certificates(
                 logger.info("loaded certificate", extra={"path": files.certificate_path})
         except (OSError, TlsError) as error:
             logger.warning("keeping the previous certificate", extra={"error": error})
-        await asyncio.sleep(poll_interval_s)
+        await sleep_aligned(poll_interval_s)
 
 
 def _create_context(protocol: int) -> ssl.SSLContext:

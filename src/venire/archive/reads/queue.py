@@ -1,4 +1,4 @@
-"""Serves the gateways' reads in rotation by tenant, within a share of the loop."""
+"""Serves the gateways' reads in rotation by tenant, in slices between the rounds."""
 
 import asyncio
 import time
@@ -6,12 +6,11 @@ from functools import partial
 from typing import Final
 
 from venire.archive.reads.barriers import LedgerReads
-from venire.cpu_budget import CpuBudget
 from venire.feed.calls import Caller, Cancel, Read
 from venire.feed.read_rotation import ReadRotation
 
-# Reads compete only with the rounds here, each of which waits for one slice at most.
-_ELASTIC_SHARES: Final = 0.4, 0.9
+# Per iteration of the loop, which also does all the work that the rounds have waiting.
+_SLICE_DURATION_S: Final = 0.0005
 
 
 class ReadQueue:
@@ -29,11 +28,12 @@ class ReadQueue:
         self._reads.cancel_read(caller, cancel)
 
     async def run(self) -> None:
-        budget = CpuBudget(elastic_shares=_ELASTIC_SHARES)
         while True:
             await self._read_event.wait()
-            async with budget.acquire_slice(is_busy=True, is_elastic=True) as end_time_s:
-                while self._rotation and time.monotonic() < end_time_s:
-                    self._rotation.serve_next_read()
-            if not self._rotation:
+            end_time_s = time.monotonic() + _SLICE_DURATION_S
+            while self._rotation and time.monotonic() < end_time_s:
+                self._rotation.serve_next_read()
+            if self._rotation:
+                await asyncio.sleep(0)
+            else:
                 self._read_event.clear()
