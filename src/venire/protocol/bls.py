@@ -166,16 +166,19 @@ def verify_signature(
 
 def verify_each_signature(public_key: bytes, pairs: Sequence[tuple[bytes, bytes]]) -> bool:
     """Return whether each (message, signature) in `pairs` is valid, using two pairings in all."""
-    if len(pairs) == 1:
-        return verify_signature(public_key, *pairs[0])
     message_total = signature_total = _G1_INFINITY
     try:
-        for message, signature in pairs:
-            # Random weights prevent errors in two signatures from cancelling.
-            weight = secrets.randbits(128)
+        for index, (message, signature) in enumerate(pairs):
             point = BlstP1Element.hash_to_group(message, SIGNATURE_DOMAIN)
-            message_total += point.scalar_mul(weight)
-            signature_total += _decode_signature(signature).scalar_mul(weight)
+            signature_point = _decode_signature(signature)
+            if index:  # Random weights on all but one prevent errors from cancelling.
+                weight = secrets.randbits(128)
+                point, signature_point = (
+                    point.scalar_mul(weight),
+                    signature_point.scalar_mul(weight),
+                )
+            message_total += point
+            signature_total += signature_point
         message_loop = miller_loop(message_total, _decode_key(public_key))
     except InvalidPointError:
         return False

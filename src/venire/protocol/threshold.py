@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from fractions import Fraction
+from functools import lru_cache
 from math import lcm, prod
 
 from venire.protocol import bls
@@ -43,12 +44,18 @@ def are_shares_of_key(share_keys: Sequence[bytes], public_key: bytes) -> bool:
         return False
 
 
+@lru_cache(maxsize=256)
+def _compute_integer_weights(signer_indices: tuple[int, ...]) -> tuple[list[int], int]:
+    """Return the numerators of the Lagrange coefficients, and their common denominator."""
+    weights = [_compute_lagrange_fraction(index, signer_indices) for index in signer_indices]
+    divisor = lcm(*(weight.denominator for weight in weights))
+    return [int(weight * divisor) for weight in weights], divisor
+
+
 def combine_shares(shares: Mapping[int, bytes]) -> bytes:
     """Interpolate signature `shares`, keyed by signer index. The result is unverified."""
-    weights = {index: _compute_lagrange_fraction(index, shares) for index in shares}
-    divisor = lcm(*(weight.denominator for weight in weights.values()))
-    terms = [(share, int(weights[index] * divisor)) for index, share in shares.items()]
-    return bls.combine_signatures(terms, divisor=divisor)
+    weights, divisor = _compute_integer_weights(tuple(shares))
+    return bls.combine_signatures(zip(shares.values(), weights, strict=True), divisor=divisor)
 
 
 def recover_signatures(
