@@ -1,4 +1,4 @@
-"""Closed-loop throughput and gateway CPU time of each HTTP interface.
+"""Closed-loop throughput and CPU time of each interface.
 
 The pool is small, so that the gateways and not the nodes are the limit.
 """
@@ -22,17 +22,27 @@ import psutil
 import uvloop
 from tritonclient import http as triton
 
+from venire.client import AsyncClient
 from venire.cluster.launcher import LocalCluster
 from venire.protocol.api import MAX_BULK_BODY_SIZE_BYTES
 
 CLAUSE = "Supplier shall maintain general liability insurance during the term. " * 5
 BATCH_SIZE = 128
 # By workload: the calls in flight per gateway.
-CONCURRENCIES = {"requests": 256, "bulk": 4, "triton": 4, "polls": 64, "rejections": 16}
+CONCURRENCIES = {
+    "requests": 256,
+    "infer": 256,
+    "bulk": 4,
+    "infer_many": 1,
+    "triton": 4,
+    "polls": 64,
+    "rejections": 16,
+}
 
 
 class Target(NamedTuple):
     url: str
+    config_path: Path
     headers: dict[str, str]
     ca_path: str | None
     end_time_s: float
@@ -70,6 +80,24 @@ async def send_calls(workload, target, session):
     return counts
 
 
+async def call_client(workload, target):
+    """The Python client verifies each answer, and chooses among all gateways."""
+
+    async def send_texts():
+        while time.monotonic() < target.end_time_s:
+            if workload == "infer":
+                replies = [await client.infer(create_submission(target)["text"])]
+            else:
+                texts = [create_submission(target)["text"] for _ in range(4 * BATCH_SIZE)]
+                replies = await client.infer_many(texts)
+            counts.update([reply.status for reply in replies], total=len(replies))
+
+    counts = Counter()
+    async with AsyncClient.from_config(target.config_path) as client:
+        await asyncio.gather(*(send_texts() for _ in range(CONCURRENCIES[workload])))
+    return counts
+
+
 def send_tensors(target, _):
     context, counts = ssl.create_default_context(cafile=target.ca_path), Counter()
     size = target.limit_batch_size(BATCH_SIZE)
@@ -94,6 +122,8 @@ def generate_load(workload, target):
             return await asyncio.gather(*(send_calls(workload, target, session) for _ in indices))
 
     indices = range(CONCURRENCIES[workload])
+    if workload.startswith("infer"):
+        return uvloop.run(call_client(workload, target))
     if workload != "triton":
         return sum(uvloop.run(run_callers()), Counter())
     with ThreadPoolExecutor(len(indices)) as executor:
@@ -101,7 +131,7 @@ def generate_load(workload, target):
 
 
 def read_cpu_times_s(cluster):
-    """Return the CPU time of the gateways' main threads, and that of their frontends."""
+    """Return the CPU time of the gateways' main threads, their frontends, nodes and callers."""
     gateways = [psutil.Process(process.pid) for process in cluster.list_processes("gateway")]
     threads = [thread for item in gateways for thread in item.threads() if thread.id == item.pid]
     frontends = [
@@ -111,6 +141,11 @@ def read_cpu_times_s(cluster):
         [
             sum(thread.user_time + thread.system_time for thread in threads),
             sum(sum(child.cpu_times()[:2]) for child in frontends),
+            sum(
+                sum(psutil.Process(item.pid).cpu_times()[:2])
+                for item in cluster.list_processes("node")
+            ),
+            sum(psutil.Process().cpu_times()[2:4]),
         ]
     )
 
@@ -121,17 +156,19 @@ def measure_workload(cluster, workload, duration_s, text_size_bytes):
     headers = {"Authorization": f"Bearer {cluster.api_key}"}
     start_time_s, start_cpu_times_s = time.monotonic(), read_cpu_times_s(cluster)
     targets = [
-        Target(url, headers, ca_path, start_time_s + duration_s, text_size_bytes)
+        Target(
+            url, cluster.config_path, headers, ca_path, start_time_s + duration_s, text_size_bytes
+        )
         for url in cluster.gateway_urls
     ]
     with ProcessPoolExecutor(len(targets)) as executor:
         counts = sum(executor.map(partial(generate_load, workload), targets), Counter())
     elapsed_s = time.monotonic() - start_time_s
-    main_us, frontend_us = (read_cpu_times_s(cluster) - start_cpu_times_s) * 1e6 / counts["total"]
+    times_us = (read_cpu_times_s(cluster) - start_cpu_times_s) * 1e6 / counts["total"]
     rates = "".join(
         f"{counts[name] / elapsed_s:12.0f}" for name in ("certified", "rejected", "total")
     )
-    click.echo(f"{workload:10}{rates}{main_us:12.0f}{frontend_us:12.0f}")
+    click.echo(f"{workload:10}{rates}" + "".join(f"{time_us:12.0f}" for time_us in times_us))
 
 
 @click.command()
@@ -144,14 +181,22 @@ def measure_workload(cluster, workload, duration_s, text_size_bytes):
 @click.option("--rules-version", type=int)
 @click.option("--https/--http", "is_https", default=True)
 def main(workloads, duration_s, text_size_bytes, node_count, is_https, **options):
-    """Print results per second, and CPU microseconds per result summed over the gateways."""
+    """Print results per second, and CPU microseconds per result summed over each role."""
     options = {name: value for name, value in options.items() if value is not None}
     with TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(directory))
         cluster.create(node_count, **options, **({"is_https": True} if is_https else {}))
         try:
             cluster.up()
-            columns = ("certified/s", "429/s", "total/s", "main µs", "frontend µs")
+            columns = (
+                "certified/s",
+                "429/s",
+                "total/s",
+                "main µs",
+                "frontend µs",
+                "nodes µs",
+                "caller µs",
+            )
             click.echo(" " * 10 + "".join(f"{column:>12}" for column in columns))
             for workload in workloads or CONCURRENCIES:
                 measure_workload(cluster, workload, duration_s, text_size_bytes)
