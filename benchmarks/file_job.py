@@ -47,7 +47,7 @@ def measure_command(label, record_count, *arguments):
     process = psutil.Popen([*VENIRE_COMMAND, *map(str, arguments)], stdout=sys.stderr)
     while not (status := os.wait4(process.pid, os.WNOHANG))[0]:
         with suppress(psutil.Error):
-            sizes = [item.memory_full_info() for item in (process, *process.children())]
+            sizes = [item.memory_full_info() for item in (process, *process.children(True))]
             peak_pss_bytes = max(peak_pss_bytes, sum(item.pss for item in sizes))
             peak_rss_bytes = max(peak_rss_bytes, sum(item.rss for item in sizes))
         time.sleep(0.25)

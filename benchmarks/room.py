@@ -72,7 +72,10 @@ def measure_command(name, *arguments, output_directory=None):
                 process.wait(SAMPLE_INTERVAL_S)
         output.seek(0)
         lines = output.read().splitlines()
-    if process.returncode:
+    # A random part of a contract can have a name only in capitals, which fails that file.
+    if process.returncode and lines[-1].endswith("files were not reviewed"):
+        print(lines[-1])
+    elif process.returncode:
         sys.exit("\n".join(lines[-5:]))
     cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - sum(start_usage[:2])
     duration_s = time.monotonic() - start_s
@@ -95,7 +98,8 @@ def main():
             cluster.down()
         lines = measure_command("Verification", "verify", output, "--genesis", cluster.genesis_path)
         size_bytes = sum(path.stat().st_size for path in output.rglob("*"))
-        print(f"{lines[-2]}\nOutputs: {size_bytes / 1e6:.0f} MB")
+        summary = next(line for line in lines if line.startswith("Verified"))
+        print(f"{summary}\nOutputs: {size_bytes / 1e6:.0f} MB")
 
 
 if __name__ == "__main__":
