@@ -199,3 +199,29 @@ A text that is built to fail every layer takes twice as long as before, on AVX2 
 
 Against the kernel of 0.4.0, on 320 texts, the final one has a ratio of 0.86 with AVX2 and 0.82 with VNNI. The VNNI ratio was 0.89 in runs
 where the core's sibling thread was probably busier.
+
+## Winograd's inner product
+
+On Zen 5 the kernel was within 10 to 18% of its dot products, so only fewer of those could help. Real values are small: the project weights are at most 39, and a hidden value has 7 bits.
+Two of the four vector pipes cannot multiply, and in a C loop one addition beside each `vpdpbusd` cost 0 to 6%. Winograd's identity replaces two dot products by one and two byte additions.
+At two of every three rows that promised 1.5 times the project matrix's rate, or 16% of the kernel.
+
+Variants ran in random order, 600 calls of 64 requests each, on a machine whose other cores were busy. The table has µs per request, as the 2nd percentile and the median.
+
+| Variant | First run | Second run |
+| --- | --- | --- |
+| Dot products alone | 12.2, 12.8 | 12.1, 12.9 |
+| Before | 13.5, 14.4 | 13.4, 14.6 |
+| Two rows per iteration of the expand matrix | 13.4, 14.3 | |
+| A float division in the normalization | 13.2, 14.2 | |
+| **Two of every four rows share an instruction, tile of 16, and those two rows per iteration** | 12.1, 13.1 | 12.1, 14.0 |
+| The same with a tile of 12; of 8 | | 12.3, 14.1; 12.9, 14.7 |
+| With the float division: two of four rows; of three; of six | 11.9, 12.9; 12.0, 13.0; 12.5, 13.4 | 11.9, 13.7 |
+
+The gain is 10% at best and 4 to 9% in the median. In an earlier run on a busier machine it was 0 to 3%, and pairing every row lost 0 to 3%: the idle pipes are probably a sibling thread's to use.
+Zero weights and inputs ran no faster than real ones, so the data's power draw is not the cause.
+
+It is selected only for `znver5`. Intel's two 512-bit ports both multiply, so it would lose there, and Zen 4 is not measured. The expand weights span the whole byte, so their sums with inputs overflow.
+With AVX2 the identity saves nothing: a pair of rows takes four operations either way. One level of Strassen's algorithm would save about 5% there, on paper, and needs more checks at run time.
+
+**AVX2 on real hardware.** On a 32-core EPYC without AVX-512 and with all cores busy, a segment took 58 to 60 µs against 44 to 50 for the dot products, in three runs. The inner loops hold no instruction to spare.

@@ -176,3 +176,58 @@ about a tenth less per batch of equal size, which is within the noise of two run
 It woke once per four requests, each time with cold caches. With a whole task in one step, a node's real CPU time fell from 3.4 to 2.5 ms per task of 13 to 15 requests (`venire bench --nodes 150 --segment-ms 16`, one run each).
 That helps only benchmarks. It makes the emulation slightly pessimistic, since no task can overtake a running one.
 On one 32-core machine whose kernel needs 70 µs per segment, 4,000 such nodes still certified only 37% of 30,000 a minute, with 5 cores idle. There is no earlier run on that machine.
+
+## Where a task's time goes on Zen 5
+
+`benchmarks.node --nodes 200 --batch-size 143` ran on two cores of a busy machine, with a CPU clock around each function. The commits alternated. The table is the first of two pairs of runs,
+whose layer kernels took equally long. The timers add about 100 µs.
+
+| µs per task, averaged over the six segments | 8de3c08d | 92135e77 | What changed |
+| --- | --- | --- | --- |
+| The layer kernel | 2,617 | 2,636 | Later: [Winograd's product](engine.md#winograds-inner-product) |
+| Embedding, and copying the inputs | 216 | 201 | One call for all texts, with sums in registers |
+| Decompression | 227 | 138 | A Rice code |
+| The input root | 80 | 30 | The commitments use the vector kernel, in lanes of unequal length |
+| Activation roots | 232 | 252 | Blocks are read in place: no gain |
+| TLS, framing and decoding | 280 | 277 | |
+| Signing | 262 | 252 | |
+| Sending the vote | 104 | 100 | |
+| The backlog, the runner and the rest of Python | 426 | 432 | |
+| Outside Python: `epoll`, `recv`, context switches | 140 | 153 | |
+| **All** | **4,584** | **4,470** | 2.5% less; 7.6% in the second pair, relative to its kernel |
+
+With 4,000 nodes and batches of 239, `perf` gave the layer kernel 59% of the nodes' time, the other kernels 8%, the interpreter 13%, Linux 7%, libc 4%, BLS 4% and TLS 2%.
+Nodes without a task used 0.13 ms a second each, for pings: 0.5 cores in all.
+
+### A Rice code for activations
+
+An activation is noise with a standard deviation of 7 to 15, so Zstandard only applied Huffman's code, a byte at a time. On 200 clauses of CUAD, warm, for segments 1 to 5:
+
+| Code | Size, % | Encoding, µs per activation | Decoding |
+| --- | --- | --- | --- |
+| Zstandard, level 1; without matches the same | 68.6 to 70.6 | 1.3 to 1.9 | 0.9 to 1.1 |
+| Raw low nibbles, Huffman's code for the next two bits, and a list of outliers | 73.9 to 77.1 | 1.2 to 1.4 | Over 0.32 |
+| Six bits and outliers, on paper | 77 | | 0.05 |
+| **Raw low nibbles, and the high ones in unary** | 69.4 to 70.8 | 2.8 to 4.2 | **0.30** |
+
+A stage is encoded once and decoded 40 times, so the gateway can afford NumPy, and needs no compiler. Its loop pays about 11 µs more per answer, and the nodes save about 150. The decoder has no unpredictable branch:
+each byte of unary codes indexes a word of up to eight values. Other distributions, texts and claims still use Zstandard.
+
+No code can send much less: the entropy given the position is 5.3 to 5.6 bits. Most of an activation is the text's embedding, but a difference from that would cost each checker an embedding and show it the text.
+
+### What gained nothing
+
+Side by side in one run, at 200 requests per task, twice. Two identical groups differed by up to 3.5%.
+
+| Variant | µs per task |
+| --- | --- |
+| As it is; again | 5,680, 5,494; 5,488, 5,513 |
+| TLS input in slices of 32 KiB, so that its buffers stay in the cache | 5,706, 5,571 |
+| That, decrypted into one buffer, without a list and a join | 5,654, 5,412 |
+| A scheduler slice of 20 ms instead of 2.8, so that no task is preempted | 5,512, 5,458 |
+| Bound: no dispatch, backlog, limits or counters | 5,289, 5,381 |
+
+Kernel TLS was not tried: this kernel lacks it, and Python 3.11 cannot enable it. A TLS record cannot exceed 16 KiB. A task causes 1 to 2 page faults.
+
+**What stands in the way.** At 256 requests a task takes 1.5 times as long as its layer kernel, which runs at the rate of the dot products. No other part exceeds 6%. A task makes about 115 Python calls, which take
+4 µs each with cold caches. Sending the salts as one string would save about 1.5%, on paper. What remains is fewer tasks and larger batches.
