@@ -50,12 +50,12 @@ CHECK_BLOCK_SIZE = 10_000
 
 
 class Deal:
-    def __init__(self, directory, record_count, texts_path):
+    def __init__(self, directory, job_directory, record_count, texts_path):
         self.record_count = record_count
         self.texts = load_texts(texts_path)
         self.cluster_directory = directory / "cluster"
-        self.input_path = directory / "clauses.jsonl"
-        self.output_path = directory / "answers.jsonl.zst"
+        self.input_path = job_directory / "clauses.jsonl"
+        self.output_path = job_directory / "answers.jsonl.zst"
         self.log_directory = directory / "log"
 
     def write_input(self):
@@ -169,6 +169,11 @@ def check_billing(deal, billed_count, report):
 
 @click.command(help=__doc__)
 @click.argument("directory", type=click.Path(file_okay=False, resolve_path=True, path_type=Path))
+@click.option(
+    "--job-directory",
+    type=click.Path(file_okay=False, resolve_path=True, path_type=Path),
+    help="For the input, its copy and the output: 1 kB a record. The default is DIRECTORY.",
+)
 @click.option("--records", "record_count", default=1_000_000)
 @click.option("--nodes", "node_count", default=200)
 @click.option("--probe-rate", "probe_rates", type=float, multiple=True, required=True)
@@ -191,7 +196,9 @@ def main(
     )
     faults = bench_options.pop_fault_config(options, probe)
     directory.mkdir(parents=True)
-    deal = Deal(directory, record_count, texts_path)
+    if job_directory := options.pop("job_directory"):
+        job_directory.mkdir(parents=True)
+    deal = Deal(directory, job_directory or directory, record_count, texts_path)
     deal.write_input()
     cluster = LocalCluster(deal.cluster_directory)
     cluster.create(log_backend="etcd", starts_honest=True, is_https=True, **options)
@@ -199,6 +206,7 @@ def main(
     try:
         cluster.up()
         capacity = measure_capacity(cluster, faults, probe)
+        assert capacity, "no answer arrived during a probe: raise --probe-duration"
         workload = Workload(
             rates_per_minute=(interactive_rate,),
             duration_s=60 * record_count / capacity,

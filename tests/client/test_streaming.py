@@ -3,7 +3,8 @@
 import gzip
 import itertools
 import json
-from contextlib import closing
+import os
+from contextlib import closing, suppress
 
 import psutil
 import pytest
@@ -36,9 +37,12 @@ def small_window(monkeypatch):
 
 
 def list_workers():
-    children = psutil.Process().children()
-    running = [child for child in children if child.status() != psutil.STATUS_ZOMBIE]
-    return [child for child in running if "run_worker" in " ".join(child.cmdline())]
+    children = psutil.Process().children(recursive=True)
+    workers = []
+    for child in children:
+        with suppress(psutil.NoSuchProcess):  # A zombie raises a subclass.
+            workers += [child] * ("run_workers" in " ".join(child.cmdline()))
+    return workers
 
 
 def test_endless_input_is_answered_in_order_and_leaves_no_worker(client, small_window):
@@ -50,12 +54,15 @@ def test_endless_input_is_answered_in_order_and_leaves_no_worker(client, small_w
     assert not list_workers()
 
 
-def test_killed_worker_is_an_error_instead_of_a_hang(client, small_window):
+@pytest.mark.parametrize("is_fork_server", [False, True])
+def test_killed_worker_is_an_error_instead_of_a_hang(client, small_window, is_fork_server):
     replies = client.iterate_replies(itertools.repeat("Clause."))
     with pytest.raises(WorkerError, match="status -9"):
         for _ in replies:
             for worker in list_workers():
-                worker.kill()
+                with suppress(psutil.NoSuchProcess):
+                    if (worker.ppid() == os.getpid()) == is_fork_server:
+                        worker.kill()
 
 
 @pytest.mark.parametrize("error_type", [ConflictError, InvalidRequestError])
@@ -120,6 +127,8 @@ def test_window_grows_until_the_network_is_the_limit(capacity, latency_s):
 def test_progress_has_the_recent_rate_and_the_remaining_time(monkeypatch):
     monkeypatch.setattr("time.monotonic", lambda: 0.0)
     stage = _Stage("Certifying", 1_000_000, 100_000)
-    assert stage.format_line(5.0) == "Certifying: 100,000 of 1,000,000, 0/s, ? left"
+    assert (
+        stage.format_line(5.0) == "Certifying: 100,000 of 1,000,000, none finished in the last 5 s"
+    )
     stage.done_count += 150_000
     assert stage.format_line(55.0) == "Certifying: 250,000 of 1,000,000, 3,000/s, 0:04:10 left"

@@ -66,5 +66,8 @@ class _Stage:
         rate = (done_count - start_count) / max(now_s - start_time_s, 1e-3)
         if self._total is None:
             return f"{self._label}: {done_count:,}, {rate:,.0f}/s" if done_count else self._label
-        remaining = timedelta(seconds=round((self._total - done_count) / rate)) if rate else "?"
-        return f"{self._label}: {done_count:,} of {self._total:,}, {rate:,.0f}/s, {remaining} left"
+        prefix = f"{self._label}: {done_count:,} of {self._total:,}"
+        if not rate:
+            return f"{prefix}, none finished in the last {now_s - start_time_s:.0f} s"
+        remaining = timedelta(seconds=round((self._total - done_count) / rate))
+        return f"{prefix}, {rate:,.0f}/s, {remaining} left"
