@@ -46,8 +46,8 @@ def test_stall_at_most_halves_the_window():
 def test_window_falls_to_its_estimate_at_once_when_the_pool_becomes_shared():
     window = Window(gateway_count=3)
     window.size_ms = 100.0
-    finish_window(window, 6_000, is_pool_shared=True)
-    assert window.size_ms == pytest.approx(10, rel=0.1)
+    finish_window(window, 2_000, is_pool_shared=True)
+    assert window.size_ms == pytest.approx(30, rel=0.1)
 
 
 def test_window_of_a_shared_pool_at_most_doubles_in_a_round_trip():

@@ -371,7 +371,9 @@ class Scheduler:
         flow = self.queue.flows[key]
         waited_ms = now_ms - flow.entries[0][-1].arrival_time_ms
         max_cost_ms = self.window.estimate_capacity_ms(waited_ms) / MAX_SLOWDOWN
-        return flow.cost_ms < max_cost_ms and waited_ms >= self._get_interval_ms()
+        # With two more requests, so that a gap in a steady flow of costly ones does not count.
+        cost_ms = flow.cost_ms * (1 + 2 / len(flow.entries))
+        return cost_ms < max_cost_ms and waited_ms >= self._get_interval_ms()
 
     def _start_batch(
         self, requests: list[Request], now_ms: float, *, is_beyond_window: bool

@@ -80,7 +80,7 @@ class Window:
             estimate_ms = max(estimate_ms, start_size_ms / 2)
         else:
             # An overshoot delays the other requests, and a low target makes the estimates noisy.
-            estimate_ms = min(estimate_ms, 2 * start_size_ms)
+            estimate_ms = min(max(estimate_ms, start_size_ms / 4), 2 * start_size_ms)
             weight = 0.4 * weight if self._is_pool_shared or estimate_ms > self.size_ms else 1
         self._is_pool_shared = is_pool_shared
         self.size_ms = max(self.size_ms + weight * (estimate_ms - self.size_ms), TASK_OVERHEAD_MS)
