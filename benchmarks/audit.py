@@ -18,13 +18,15 @@ import psutil
 from msgspec.structs import asdict, replace
 
 from tests.analysis.export import write_export
+from tests.support.entries import build_binding
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.model.weights import load_model
 from venire.protocol import bls, entries
 from venire.protocol.committee import encode_bitmap, rank_committee
 from venire.protocol.evidence import Draw, Evidence
-from venire.protocol.limits import RULES_VERSION, SEGMENT_COUNT
+from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.payloads import ItemizedPayload
 from venire.protocol.requests import build_input_tree
 
 # Log time advances as it would at 30,000 requests a minute.
@@ -35,27 +37,26 @@ def generate_hashes(log, count):
     return tuple(log.keys.random.randbytes(32) for _ in range(count))
 
 
-def append_batch(log, *, output_root, live_ranks, payloads=(b"", b""), **leaves):
-    """Accept, commit and settle the `request_keys` and `input_commitments` in `leaves`."""
+def append_batch(log, *, output_root, live_ranks, **leaves):
+    """Bind, commit and certify the `request_keys` and `input_commitments` in `leaves`."""
     keys, roster = log.keys, log.ledger.membership.epoch.roster
-
-    def append_entry(entry_type, payload, **fields):
-        payload_hash = entries.hash_payload(payload)
-        log.append_entry(entry_type(payload_hash=payload_hash, **leaves, **fields), payload)
 
     def sign_segment(index, draw, members):
         secret_key = sum(keys.nodes[roster[member]].secret_key for member in members)
         message = evidence.get_execution(index).compute_message(keys.network_id, draw)
         return bls.sign_message(secret_key % bls.GROUP_ORDER, message)
 
-    indices = range(SEGMENT_COUNT)
-    append_entry(
-        entries.Accept,
-        payloads[0],
+    indices, count = range(SEGMENT_COUNT), len(leaves["request_keys"])
+    payload = ItemizedPayload(b"", [b""] * count).encode()
+    binding = build_binding(
+        log.ledger.header,
+        payload,
         gateway="gateway-0",
         model_id=keys.model_id,
-        deadlines_ms=(log.ledger.time_ms + 10_000,) * len(leaves["request_keys"]),
+        deadlines_ms=(log.ledger.time_ms + 10_000,) * count,
+        **leaves,
     )
+    log.append_entry(binding, payload)
     ranks = log.ledger.header.get_quorum_rule().find_quorum(live_ranks)
     evidence = Evidence(
         nonce=bytes(32),
@@ -66,12 +67,15 @@ def append_batch(log, *, output_root, live_ranks, payloads=(b"", b""), **leaves)
             output_root,
         ),
         workers=tuple(indices),
-        worker_signatures=(),
+        worker_signatures=(b"",),
         bitmaps=(encode_bitmap(ranks),) * SEGMENT_COUNT,
-        aggregates=(b"",) * SEGMENT_COUNT,
+        aggregates=(b"",),
     )
     evidence = replace(
-        evidence, worker_signatures=tuple(sign_segment(index, None, [index]) for index in indices)
+        evidence,
+        worker_signatures=(
+            bls.sum_signatures(sign_segment(index, None, [index]) for index in indices),
+        ),
     )
     log.append_entry(log.build_commit(evidence.compute_commitment()))
     draw = Draw(
@@ -82,8 +86,15 @@ def append_batch(log, *, output_root, live_ranks, payloads=(b"", b""), **leaves)
         ranking = rank_committee(**asdict(draw), segment_index=index, roster_size=len(roster))
         members = list(islice(ranking, ranks[-1] + 1))
         aggregates.append(sign_segment(index, draw, [members[rank] for rank in ranks]))
-    evidence = replace(evidence, aggregates=tuple(aggregates))
-    append_entry(entries.Settle, payloads[1], evidence=evidence, randomness=draw.randomness)
+    settlement = entries.Certify(
+        evidence=replace(evidence, aggregates=(bls.sum_signatures(aggregates),)),
+        randomness=draw.randomness,
+        payload_hash=binding.payload_hash,
+        items_hash=binding.items_hash,
+        draw_position=log.ledger.header.log_position,
+        **leaves,
+    )
+    log.append_entry(settlement, payload)
 
 
 @click.command(help=__doc__)
@@ -100,9 +111,7 @@ def main(directory, is_redacted, answer_count, batch_size, node_count, process_c
         # The audit verifies the entries, so the generator need not.
         with patch("tests.support.signed_log.is_valid_entry", lambda *_: True):
             log = SignedLog(
-                NetworkKeys(
-                    load_model().manifest, planned_size=node_count, rules_version=RULES_VERSION
-                ),
+                NetworkKeys(load_model().manifest, planned_size=node_count),
                 node_count=node_count,
             )
             for first_index in range(0, answer_count, batch_size):

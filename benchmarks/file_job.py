@@ -170,12 +170,11 @@ def run_replays(directory, repetition_count):
 @click.option("--records", "record_count", default=100_000)
 @click.option("--repetitions", "repetition_count", default=10)
 @click.option("--texts", "texts_path", type=click.Path(exists=True, path_type=Path))
-@click.option("--rules-version", default=3)
-def main(directory, node_count, record_count, repetition_count, texts_path, rules_version):
+def main(directory, node_count, record_count, repetition_count, texts_path):
     if not (directory / "log").exists():
         options = ["--dir", directory / "network"]
         try:
-            settings = f"--nodes={node_count}", f"--rules-version={rules_version}", "--gateways=3"
+            settings = f"--nodes={node_count}", "--gateways=3"
             run_venire("cluster", "up", *options, *settings, "--detach")
             run_job_with_faults(directory, record_count, texts_path)
         finally:

@@ -31,7 +31,7 @@ async def list_floods(gateway):
         return bls.sign_message(1, secrets.token_bytes(32))
 
     def create_settlement():
-        aggregates = (sign_randomly(), *settle.evidence.aggregates[1:])
+        aggregates = (sign_randomly(),)
         return replace(settle, evidence=replace(settle.evidence, aggregates=aggregates)), payload
 
     return {

@@ -6,6 +6,7 @@ import dataclasses
 from msgspec.structs import asdict, replace
 
 from experiments.hostile.gateway import FORGED_SEGMENT, HOSTILE_GATEWAY_NAME
+from tests.support.entries import prove_eviction
 from venire.gateway.delivery.links import deliver_message
 from venire.model.weights import build_model, install_model, load_model
 from venire.protocol import bls, entries
@@ -116,7 +117,7 @@ async def try_unlisted_model(gateway, model_id):
 
 
 async def try_evictions(gateway, unlisted_model_id):
-    request = gateway.create_request("eviction")
+    request = await gateway.bind_request(gateway.create_request("eviction"))
     attempt, draw = await draw_committees(gateway, request)
     settled = await gateway.settle_attempt(attempt, draw)
     inputs = attempt.values[FORGED_SEGMENT]
@@ -140,13 +141,12 @@ async def try_evictions(gateway, unlisted_model_id):
             settled.entry.evidence.get_execution(FORGED_SEGMENT), output_root=vote.output_root
         )
         for execution in (signed, relabeled, replace(relabeled, output_root=bytes(32))):
-            await gateway.append_entry(
-                entries.Evict(
-                    public_key=key,
-                    settle_position=settled.position,
-                    execution=execution,
-                    draw=draw,
-                    signature=bls.aggregate_signatures([vote.signature]),
-                )
+            eviction = entries.Evict(
+                public_key=key,
+                settle_position=settled.position,
+                execution=execution,
+                draw=draw,
+                signature=bls.aggregate_signatures([vote.signature]),
             )
+            await gateway.append_entry(prove_eviction(gateway.ledger, eviction))
         yield name, key not in gateway.ledger.membership.members

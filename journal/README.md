@@ -45,6 +45,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 ## Ledger, log and storage
 
 - [The ledger's part of rules version 4](rules-version-4.md)
+- [Making rules version 4 the default, and deleting what it replaces](default-rules.md)
 - [The set of bound keys](key-set.md)
 - [Checkpoints](checkpoints.md)
 - [Payloads leave RocksDB](payload-files.md)

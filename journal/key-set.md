@@ -71,7 +71,7 @@ worker still did 13 times the peak. The ceiling would need about eight.
 | Where the latest keys are | An overlay on the replica's loop. The worker only looks keys up, ahead of time, and stores those of signed rounds. | Insertion in the worker, as first designed. Its result exists only after the verdict, so each `bind` would wait for a round trip, an archive would wait in the middle of a round, and the worker would need a rewind. |
 | Workers | One. The verifier processes check the shards and write their table files. | Four. One already exceeds the goal of 50,000 a second, and 32 more processes on one machine would cost 600 MB. |
 | When it starts | On demand, as a new process | A fork at the start, which every network of version 3 would pay for. |
-| How the operator starts it | The policy that starts version 4 is refused until every set is filled. The refusing archive starts its own, and each replica that sees a started peer follows. | A policy field, which would change the rules of version 3. The price is that an interrupted `policy upgrade` leaves its signed policy with the gateways. |
+| How the operator starts it | The policy that starts version 4 is refused until every set is filled. The refusing archive starts its own, and each replica that sees a started peer follows. | A policy field, which would change the rules of version 3. The price was that an interrupted `policy upgrade` left its signed policy with the gateways, so the set [now always runs](default-rules.md). |
 | What is durable | The position and the chains, at each checkpoint and once a minute. Later rows may survive a crash. A lookup ignores positions that are not before its own, so repeating them is harmless. | The changed chains with each commit: up to 2.8 MB each time. |
 | An archive's reads | It keeps its row per outcome, and only writes it | Reading the key set. It is in another process, and the archive looks up states synchronously in a dozen call sites. |
 | Block of a shard's chain | 16 records | 64, which makes each saved state 2.9 MB instead of 0.7. |

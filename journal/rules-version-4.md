@@ -1,6 +1,6 @@
 # The ledger's part of rules version 4
 
-[The protocol](../docs/protocol.md#version-4) has the format. This entry says why it differs from the first design, what each part
+[The protocol](../docs/protocol.md#log-entries) has the format. This entry says why it differs from the first design, what each part
 costs, and what remains. Times are from a shared Ice Lake unless stated otherwise.
 
 ## Problem
@@ -106,23 +106,13 @@ signers. Instead the entry names its draw's log position, which the ledger check
 monotonic clock. It learns ages from one linearizable read a second. The log is already trusted for everything but crashes. An audit cannot
 repeat this check, and a member that has just started invalidates the batches in flight.
 
-## What can go once gateways need not serve under version 3
-
-| Mechanism | Code |
-| --- | --- |
-| Tombstones | `build_tombstones` and its branch in `Eraser`. `is_tombstone` stays for stored ones. |
-| The query for unbound keys | `archive/erasure/unbound_keys.py`; `FindUnboundKeys` and `UnboundKeys` in the replica's messages, the follower, the feed and the source connection; `find_unbound_keys`, `iterate_keys`, `_unconfirmed_keys` and `bind_bulk_item` |
-| The gateway's fence | `bind_erased_requests`, `has_erased_appends` and `extend_lease` in the binder and in `UnappendedRequests`; the wait for them in `Gateway._confirmed_round`; the sleep in `erase_tenant` |
-| The log's fence | `FENCE_KEY` and the loop in `_apply_once`; `tenants_change_count`; `changes_tenants` and its rate limit; the expiry of a write, unless leases still need it |
-| Usage witnesses | `ListErasedUsage`, `list_erased_rows`, `recover_erased_rows`, `_is_payload_missing` and the methods that they call. Stored `witnessed_totals` must still be read. |
-| Writers of the old entries | The branches on the version in `build_accept`, `Batch` and `OwnAnswers`, and `billing_month` in `encrypt_inputs` |
+[Making it the default](default-rules.md) deleted the tombstones, the fences and the usage witnesses.
 
 ## What remains
 
 - The ledger takes batches of 1,024, but a node's task still has at most 256 requests.
 - Members do not merge the writes of several gateways.
 - An archive still writes a row per key on its loop, because its reads are synchronous.
-- A report during a long scan still omits unpublished usage.
 
 ## The key set and checkpoints
 

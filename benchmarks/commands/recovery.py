@@ -1,6 +1,6 @@
 """Times the recovery of empty replicas from a checkpoint, and the load that a key set carries.
 
-python -m benchmarks.commands.history DIR --rules-version 4 --extra-keys N [--strategy mixed]
+python -m benchmarks.commands.history DIR --extra-keys N [--strategy mixed]
 python -m benchmarks.commands.recovery DIR [STEP]... [--rate N]
 
 The history must exceed the replicas' `min_skipped_round_count`. A rate needs the node processes of

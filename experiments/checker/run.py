@@ -166,7 +166,7 @@ async def upgrade_rules(cluster, recorder):
         await asyncio.sleep(3)
         row = {"kind": "upgrade-rules", "names": [], "start": time.time()}
         with suppress(RuntimeError):
-            await cluster.run_admin_command("policy", "upgrade", "--rules-version", 4)
+            await cluster.run_admin_command("policy", "upgrade")
             recorder.write_row("faults", row | {"end": time.time()})
             return
 

@@ -12,6 +12,7 @@ from itertools import count, islice
 
 import msgspec
 
+from tests.support.entries import build_binding
 from venire.archive.follower import Follower
 from venire.archive.membership import MembershipService
 from venire.archive.reads.answers import AnswerReader
@@ -85,6 +86,12 @@ class Attempt:
         return replace(self, nonce=nonce, commitment=commitment)
 
 
+def clear_draw_position(entry):
+    """A log member does that to a late settlement."""
+    is_settlement = isinstance(entry, entries.Certify)
+    return msgspec.structs.replace(entry, draw_position=0) if is_settlement else entry
+
+
 class HostileGateway:
     def __init__(self, config, pools):
         self.follower = Follower(config, pools)
@@ -134,12 +141,15 @@ class HostileGateway:
             self.registrar.handle_round()
             self.membership.handle_round()
             for logged in update.completed.entries:
-                if future := self._verdicts.pop(logged.entry, None):
+                if future := self._verdicts.pop(clear_draw_position(logged.entry), None):
                     future.set_result(logged)
 
     async def append_entries(self, records):
         """Append distinct (entry, payload) records, and return them with the signers' verdicts."""
-        futures = [self._verdicts.setdefault(entry, asyncio.Future()) for entry, _ in records]
+        futures = [
+            self._verdicts.setdefault(clear_draw_position(entry), asyncio.Future())
+            for entry, _ in records
+        ]
         async with asyncio.timeout(TIMEOUT_S):
             await asyncio.gather(*(self.follower.append_entry(*record) for record in records))
             await self.follower.append_entry(entries.Sync(secrets.token_bytes(32)))
@@ -156,14 +166,14 @@ class HostileGateway:
 
     async def bind_request(self, request, model_id=None):
         payload = self._keyring.encrypt_inputs([request.tenant_id], [request.text])
-        accept = entries.Accept(
+        accept = build_binding(
+            self.ledger.header,
+            payload,
             gateway=HOSTILE_GATEWAY_NAME,
             model_id=model_id or self.model_id,
             request_keys=(request.key,),
             input_commitments=(request.input_commitment,),
             deadlines_ms=(self.ledger.time_ms + MAX_DEADLINE_MS,),
-            payload_hash=entries.hash_payload(payload),
-            items_hash=hash_items(payload),
         )
         await self.append_entry(accept, payload)
         return request
@@ -205,7 +215,7 @@ class HostileGateway:
             roots.append(tree.root)
             worker_keys.append(key)
             signatures.append(claim.signature)
-        fields = map(tuple, (values, roots, worker_keys, signatures))
+        fields = map(tuple, (values, roots, worker_keys, [bls.sum_signatures(signatures)]))
         return Attempt(request, model_id, *fields, self._excluded).renew_nonce()
 
     async def prepare_forgery(self, request_id=None):
@@ -277,16 +287,18 @@ class HostileGateway:
             workers=tuple(map(self.ledger.membership.epoch.indices.get, attempt.worker_keys)),
             worker_signatures=attempt.worker_signatures,
             bitmaps=bitmaps,
-            aggregates=aggregates,
+            aggregates=(bls.sum_signatures(aggregates),),
             excluded=attempt.excluded,
         )
-        settle = entries.Settle(
+        draw_round = self.ledger.tables.open_commits.rows[attempt.commitment].round
+        settle = entries.Certify(
             evidence=evidence,
             randomness=draw.randomness,
             request_keys=(request.key,),
             input_commitments=(request.input_commitment,),
             payload_hash=entries.hash_payload(payload),
             items_hash=hash_items(payload),
+            draw_position=self.ledger.get_header(draw_round).log_position,
         )
         return settle, payload
 

@@ -15,7 +15,7 @@ from venire.analysis.audit import replay, resumption
 from venire.analysis.audit.errors import AuditError
 from venire.analysis.audit.resumption import AuditStateError, audit_export
 from venire.client import public_log
-from venire.protocol.limits import MAX_RULES_VERSION
+from venire.protocol.limits import RULES_VERSION
 
 
 @pytest.fixture(autouse=True)
@@ -49,7 +49,7 @@ def set_last_round(directory, number):
 
 @pytest.mark.parametrize("is_redacted", [False, True])
 @pytest.mark.parametrize(
-    "options", [{"rules_version": 1, "upgrade_cycle": 1}, {"rules_version": MAX_RULES_VERSION}]
+    "options", [{"rules_version": 1, "upgrade_cycle": 1}, {"rules_version": RULES_VERSION}]
 )
 def test_audit_in_parts_gives_the_report_of_a_whole_one(tmp_path, is_redacted, options):
     log = generate_log(0, cycle_count=3, **options)

@@ -75,7 +75,7 @@ def test_gateways_measure_the_round_trip_without_queueing(monkeypatch):
         return await get_end_position()
 
     delays_s = cycle([0.14, 0.3, 0.2, 0.4, 0.3])
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         for log in (gateway.store.log for gateway in cluster.gateways.values()):
             monkeypatch.setattr(log, "get_end_position", partial(delay_read, log.get_end_position))
         cluster.loop.run_for(20)

@@ -168,7 +168,7 @@ def test_lost_disks_lying_peers_and_pruning_cost_no_answer(start_cluster, tmp_pa
     old_reply = certify_clause(cluster.config_path)
     with record_trial(cluster, tmp_path / "history") as trial:
         trial.operators = trial.replicas  # The embedded log has no readiness probe.
-        run_command(f"admin policy upgrade --rules-version 4 {options}")
+        run_command(f"admin policy upgrade {options}")
         auditor_key = cluster.tenants.create_api_key("auditor", is_auditor=True)
         asyncio.run(append_rounds_until_deleted(cluster, trial.signers))
         for name in (liar_names := trial.signers[1:3]):

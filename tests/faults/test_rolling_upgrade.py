@@ -3,22 +3,14 @@
 import asyncio
 import subprocess
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from threading import Event
 
 import pytest
 
-from tests.system.helpers import CLAUSE, certify_clause, run_command
-from venire.client.config import load_client_config
-from venire.cluster.chaos.check import check_history
-from venire.cluster.chaos.history import Clock
-from venire.cluster.chaos.injector import Injector
-from venire.cluster.chaos.load import START_DELAY_S, LoadConfig, record_load
-from venire.cluster.chaos.public_log import export_logs
-from venire.cluster.chaos.report import render_report
-from venire.cluster.chaos.trial import Trial
+from tests.api.harness import Caller
+from tests.faults.recording import check_trial, record_trial
+from tests.support.waiting import wait_until, wait_until_async
+from tests.system.helpers import CLAUSE, certify_clause, fetch_status, run_command
 from venire.cluster.fork_client import SERVER_NAME
 from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
@@ -53,6 +45,21 @@ async def append_invalid_records(cluster):
         await log.close()
 
 
+async def count_upgraded_log_members(cluster):
+    """`policy upgrade` needs a gateway that reports no error of any."""
+    config = load_config(GatewayConfig, cluster.layout.get_config_path("gateway-0"))
+    log, expected_errors = (
+        LogClient(config.log, config.tls),
+        {None, "supports only rules version 3"},
+    )
+    try:
+        await log.get_end_position()
+        await wait_until_async(lambda: set(log.find_member_errors().values()) <= expected_errors)
+        return list(log.find_member_errors().values()).count(None)
+    finally:
+        await log.close()
+
+
 def certify_with_both_clients(cluster, release, api_key):
     """At a gateway with a ledger and at a light one, for a tenant with a rate limit."""
     for url in (cluster.gateway_urls[0], cluster.gateway_urls[-1]):
@@ -62,12 +69,49 @@ def certify_with_both_clients(cluster, release, api_key):
         assert decode_reply(output).status == "certified"
 
 
+def delete_requests(trial, api_key, upgraded_name):
+    """Return the number of tombstones. Only a gateway of the release can still bind one."""
+    cluster, tombstone_count = trial.cluster, 0
+    upgraded_index = trial.gateways.index(upgraded_name)
+    for index in (0, 2):  # The first and the last gateway with a ledger.
+        caller, request_id = (
+            Caller(cluster.gateway_urls[index], api_key),
+            f"{upgraded_name}-{index}",
+        )
+        response = caller.erase_request(request_id)
+        if index <= upgraded_index:
+            assert response.status == 503 and b"venire admin policy upgrade" in response.body
+        else:
+            assert response.status == 204
+            assert Caller(cluster.gateway_urls[0], api_key).submit_text(request_id).status == 410
+            tombstone_count += 1
+    return tombstone_count
+
+
+def submit_and_delete(cluster, api_key, request_id):
+    """A gateway that restarts next could not count the request if its payload were gone."""
+    assert Caller(cluster.gateway_urls[-1], api_key).submit_text(request_id).status == 200
+    caller = Caller(cluster.gateway_urls[0], api_key)
+    wait_until(lambda: caller.erase_request(request_id).status == 204)
+    assert caller.read_reply(request_id).status == 410
+
+
+def assert_old_nodes_are_idle_members(cluster, names):
+    for name in names:
+        wait_until(lambda name=name: cluster.processes.get_pid(name) is None)
+        assert "upgrade venire, and start the node again" in cluster.layout.format_log_tail(name)
+    status = fetch_status(cluster.config_path)
+    assert (status.member_count, status.eviction_count) == (40, 0)
+
+
 def upgrade_processes(trial, release):
-    cluster = trial.cluster
+    """Return the number of tombstones. A tenth of the nodes upgrades only after the rules."""
+    cluster, tombstone_count = trial.cluster, 0
     options = f"--config {cluster.config_path} --operator {cluster.layout.operator_directory}"
     api_key = run_command(f"admin key create limited --requests-per-minute 600 {options}")
     cluster.processes.stop_processes([SERVER_NAME])
-    for names in split_chunks(trial.sample_nodes(1.0), 5):
+    old_names, *chunks = split_chunks(trial.sample_nodes(1.0), 4)
+    for names in chunks:
         cluster.stop(*names)
         cluster.start(*names)
         trial.wait_for_recovery()
@@ -77,14 +121,37 @@ def upgrade_processes(trial, release):
         trial.wait_until_ready()
         asyncio.run(append_invalid_records(cluster))
         trial.wait_for_recovery()
+        if name in trial.log_members:
+            upgraded_count = asyncio.run(count_upgraded_log_members(cluster))
+            assert upgraded_count == trial.log_members.index(name) + 1
         if name in trial.gateways:
             certify_with_both_clients(cluster, release, api_key)
+            tombstone_count += delete_requests(trial, api_key, name)
+        if name == trial.gateways[0]:
+            submit_and_delete(cluster, api_key, "mixed")
+    assert_old_nodes_are_idle_members(cluster, old_names)
     assert certify_clause(cluster.config_path).certificate.version == 3
+    run_command(f"admin erase limited {options}", expected_error="venire admin policy upgrade")
     # This fails unless every signer and gateway runs the new code.
-    run_command(f"admin policy upgrade --rules-version 4 {options}")
+    run_command(f"admin policy upgrade {options}")
     assert certify_clause(cluster.config_path).certificate.version == 4
+    run_command(f"admin erase limited {options}")
+    assert_old_nodes_are_idle_members(cluster, old_names)
+    cluster.start(*old_names)
+    cluster.wait_until_serving(old_names)
     cluster.remove(*trial.sample_nodes(0.1))
     cluster.wait_until_serving([node.name for node in cluster.add_nodes(5)])
+    return tombstone_count
+
+
+def assert_every_request_is_billed(cluster, auditor_key, tombstone_count):
+    status = wait_until(
+        lambda: not (item := fetch_status(cluster.config_path)).pending_count and item
+    )
+    for url in cluster.gateway_urls:
+        rows = Caller(url, auditor_key).send_request("GET", "/v1/usage").decode_json()["usage"]
+        billed_count = sum(row["request_count"] for row in rows)
+        assert billed_count == status.certified_count + status.refused_count - tombstone_count
 
 
 @pytest.mark.timeout(1200)
@@ -93,26 +160,9 @@ def test_every_request_is_certified_during_a_rolling_upgrade(tmp_path, request):
     options = "--nodes 40 --gateways 6 --log etcd --dishonest 0.2 --strategy delay --detach --dir"
     subprocess.run([release, "cluster", "up", *options.split(), cluster.directory], check=True)
     request.addfinalizer(cluster.down)
-    load = LoadConfig(
-        client=load_client_config(cluster.config_path),
-        other_api_keys=(),
-        directory=tmp_path / "history",
-        clock=Clock(time.time() + START_DELAY_S),
-        rate_per_minute=1200,
-    )
-    trial = Trial(cluster, Injector(cluster, None), load, seed=0, duration_s=0)
-    with ThreadPoolExecutor(1) as executor:
-        recording = executor.submit(record_load, load, Event())
-        try:
-            time.sleep(2 * START_DELAY_S)
-            upgrade_processes(trial, release)
-            auditor_key = cluster.tenants.create_api_key("auditor", is_auditor=True)
-            trial.observe_service("rules version 4", 5)
-        finally:
-            load.end_event.set()
-        recording.result()
-    export_logs(load.client, load.directory, auditor_key=auditor_key)
-    report = check_history(load.directory)
-    print(render_report(report))
-    assert trial.timeline.failures == []
-    assert report.count_violations() == report.counts["timed requests not certified"] == 0
+    with record_trial(cluster, tmp_path / "history") as trial:
+        tombstone_count = upgrade_processes(trial, release)
+        auditor_key = cluster.tenants.create_api_key("auditor", is_auditor=True)
+        trial.observe_service("rules version 4", 5)
+    assert check_trial(trial, auditor_key).counts["timed requests not certified"] == 0
+    assert_every_request_is_billed(cluster, auditor_key, tombstone_count)

@@ -22,7 +22,7 @@ def test_key_set_runs(tmp_path):
 
 
 def test_generated_history_of_version_4_is_recovered(tmp_path):
-    options = "--answers 400 --nodes 64 --rules-version 4 --extra-keys 10000"
+    options = "--answers 400 --nodes 64 --extra-keys 10000"
     run_benchmark(f"commands.history {tmp_path}/cluster {options}")
     assert "keys" in run_benchmark(f"commands.recovery {tmp_path}/cluster signer disk")
 

@@ -10,7 +10,7 @@ from tests.keys.networks import MIN_SKIPPED_ROUND_COUNT, shorten_intervals, star
 from tests.simulation.sockets import read_message_type
 from venire.transport.framing import encode_frame
 
-MESSAGE_TYPES = ("FetchPages", "FetchKeys", "CheckpointOffer", "Pages", "KeyRecords")
+MESSAGE_TYPES = ("FetchPages", "FetchEpochs", "FetchKeys", "CheckpointOffer", "Pages", "KeyRecords")
 
 
 @pytest.mark.parametrize("seed", SEEDS)

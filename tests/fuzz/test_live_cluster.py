@@ -28,6 +28,7 @@ from venire.protocol.invitation import decode_invitation
 from venire.protocol.policy import decode_genesis
 from venire.replica.messages import (
     FetchCheckpoint,
+    FetchEpochs,
     FetchKeys,
     FetchPages,
     FetchRounds,
@@ -160,7 +161,7 @@ async def test_peer_port_survives_mutated_queries(cluster, tmp_path, role, seed)
     address = list_operator_addresses(cluster)[role]
     open_connection = partial(connect, address, role, tls.create_client_context(files))
     samples = [Poll(1), FetchRounds(1, 100), TakeSnapshot(), FetchCheckpoint()]
-    samples += [FetchPages((bytes(32),)), FetchKeys(1, b"", b"\xff" * 16)]
+    samples += [FetchEpochs(0), FetchPages((bytes(32),)), FetchKeys(1, b"", b"\xff" * 16)]
     await send_mutants(open_connection, samples, Random(seed))
     connection = await open_connection()
     connection.send_message(Poll(0))

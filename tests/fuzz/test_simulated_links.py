@@ -7,8 +7,10 @@ import msgspec
 import pytest
 
 from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message, mutate_record
+from tests.gateway.test_tenant_directory import start_network
 from tests.simulation.checks import check_agreement, check_answers, check_sanctions
 from tests.simulation.sockets import read_message_type
+from venire.protocol.entries import Certify
 from venire.protocol.messages import CancelTask
 from venire.transport.framing import encode_frame
 
@@ -62,6 +64,39 @@ def test_messages_of_two_hostile_signers_disturb_no_replica(cluster, clients, se
     names = ("signer-0", "signer-1")
     mutants = mutate_traffic(cluster, seed, lambda source, _: source.name in names)
     assert_continuous_service(cluster, clients)
+    assert len(mutants) > 20
+
+
+@pytest.mark.parametrize("is_source_hostile", [False, True])
+def test_mutated_feed_messages_stop_no_gateway(seed, is_source_hostile):
+    """Between the light gateway-2 and gateway-0. Each mutant ends at most their connection."""
+    link = ("gateway-0", "gateway-2") if is_source_hostile else ("gateway-2", "gateway-0")
+    with start_network() as (cluster, clients):
+        mutants = mutate_traffic(
+            cluster, seed, lambda *ends: tuple(end.name for end in ends) == link
+        )
+        for step in range(60):
+            clients.start_operation(cluster.machines["gateway-2"], str(step), "text")
+            cluster.loop.run_for(0.2)
+        cluster.loop.frame_filters.clear()
+        assert clients.wait_for_service(timeout_s=15)
+        assert all(machine.process.is_alive for machine in cluster.machines.values())
+        assert list(check_agreement(cluster, clients.history)) == []
+    assert len(mutants) > 20
+
+
+def test_mutated_announcements_change_no_verdict(cluster, clients, seed):
+    def mutate_announcement(source, destination, frame):
+        if read_message_type(frame) != "Announcement":
+            return [(frame, 0.0)]
+        mutants.append(encode_frame(mutate_message(frame[4:], random)))
+        return [(mutants[-1], 0.0), (frame, 0.0)]
+
+    random, mutants = Random(seed), []
+    cluster.loop.frame_filters.append(mutate_announcement)
+    assert_continuous_service(cluster, clients)
+    rows = [row for _, row in cluster.read_tables("gateway-0").entries.scan()]
+    assert {row.is_valid for row in rows if isinstance(row.entry, Certify)} == {True}
     assert len(mutants) > 20
 
 

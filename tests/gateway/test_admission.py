@@ -10,7 +10,7 @@ from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import CURRENT_PROCESS
-from venire.feed.errors import OverloadedError, PrunedError
+from venire.feed.errors import OverloadedError
 from venire.gateway.admission import detached_calls
 from venire.gateway.admission.unappended import UnappendedRequests
 from venire.gateway.executor import scheduler
@@ -25,7 +25,7 @@ from venire.protocol.requests import compute_request_key
 @pytest.fixture
 def network():
     """gateway-2 is a light gateway."""
-    with start_network(3) as network:
+    with start_network() as network:
         yield network
 
 
@@ -182,18 +182,6 @@ def test_light_gateways_retry_does_not_get_the_429_of_its_sources_request(networ
     assert (first.error, retry.get_status()) == (OverloadedError, "UnavailableError")
 
 
-def test_erasure_binds_the_tenants_waiting_requests(network):
-    cluster, clients = network
-    block_tasks(cluster)
-    clients.start_operation(cluster.machines["gateway-0"], "id", "text", deadline_ms=60_000)
-    cluster.loop.run_for(0.1)
-    with pytest.MonkeyPatch.context() as patch:
-        # A stalled gateway would bind the request anyway.
-        patch.setattr(UnappendedRequests, "release_waiting_requests", lambda _: None)
-        store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
-    assert count_bound_requests(cluster, ["id"]) == 1
-
-
 def test_bulk_items_that_await_their_admission_outlive_their_call(network, monkeypatch):
     cluster, _ = network
     service = cluster.gateways[cluster.machines["gateway-0"].process]._requests
@@ -328,34 +316,3 @@ def test_erasure_rejects_only_calls_that_were_authenticated_before_it(network):
     [tenant] = cluster.gateways[cluster.machines["gateway-0"].process].tenant_directory.tenants
     assert count_statuses(cluster, start_call(cluster, ["id"])) == {429: 1}
     assert count_statuses(cluster, start_call(cluster, ["id"], tenant=tenant)) == {"certified": 1}
-
-
-@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
-def test_gateway_that_is_paused_during_an_erasure_binds_no_waiting_request(network, gateway):
-    cluster, _ = network
-    process, unblock_tasks = cluster.machines[gateway].process, block_tasks(cluster)
-    call = start_call(cluster, ["id"], gateway=gateway, deadline_ms=60_000)
-    cluster.loop.run_for(0.1)
-    process.is_paused = True
-    store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
-    cluster.loop.run_for(6)
-    unblock_tasks()
-    process.resume()
-    assert count_statuses(cluster, call) == {503: 1}
-    cluster.loop.run_for(3)
-    assert count_bound_requests(cluster, ["id"]) == 0
-
-
-@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
-def test_deletion_binds_a_bulk_item_behind_a_backlog(network, gateway):
-    cluster, clients = network
-    machine = cluster.machines[gateway]
-    block_tasks(cluster)
-    start_bulk_call(cluster, range(1_000), gateway=gateway, deadline_ms=3_000)
-    cluster.loop.run_for(0.3)
-    assert count_bound_requests(cluster, [999]) == 0
-    frontend = cluster.frontends[machine.process]
-    deletion = machine.process.start_task(frontend.erase_request(TENANT, "999"))
-    assert cluster.loop.run_until(deletion.done, timeout_s=20)
-    deletion.result()
-    assert call_gateway(clients, machine, "999", "text").error is PrunedError

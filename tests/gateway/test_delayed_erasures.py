@@ -1,20 +1,16 @@
-"""Deletions and appends that take effect after their 503. gateway-2 is a light gateway."""
+"""Deletions that take effect after their 503. gateway-2 is a light gateway."""
 
 import pytest
 
-from tests.gateway import test_tombstones
+from tests.gateway import test_voids
+from tests.gateway.erasures import assert_erased, start_deletion
 from tests.gateway.test_light import call_gateway
-from tests.gateway.test_tombstones import assert_tombstone, delete_requests
-from tests.simulation.clients import TENANT
-from tests.simulation.storage import LogConnection
 from venire.archive.feed_connection import FeedConnection
 from venire.feed.calls import EraseRequest, Perform
-from venire.feed.errors import PrunedError, UnavailableError
+from venire.feed.errors import UnavailableError
 from venire.feed.messages import Calls
-from venire.log.interface import LogUnavailableError
-from venire.protocol.entries import Accept, decode_record
 
-network = test_tombstones.network
+network = test_voids.network
 
 
 def fail_deletion(cluster, monkeypatch, gateway, *, passed_count=0):
@@ -39,10 +35,9 @@ def fail_deletion(cluster, monkeypatch, gateway, *, passed_count=0):
         cluster.loop.run_for(10)
 
     calls, handle_message = [], FeedConnection.handle_message
-    process = cluster.machines[gateway].process
     with monkeypatch.context() as patch:
         patch.setattr(FeedConnection, "handle_message", delay_call)
-        task = process.start_task(cluster.frontends[process].erase_request(TENANT, "id"))
+        task = start_deletion(cluster, "id", gateway)
         assert cluster.loop.run_until(task.done, timeout_s=30)
     assert isinstance(task.exception(), UnavailableError)
     return deliver_calls
@@ -64,39 +59,4 @@ def test_deletion_that_got_503_may_erase_an_earlier_request(network, monkeypatch
     cluster, clients = network
     assert call_gateway(clients, cluster.machines["gateway-0"], "id", "text").has_outcome()
     fail_deletion(cluster, monkeypatch, gateway, passed_count=1)()
-    assert_tombstone(network, "id")
-
-
-@pytest.mark.parametrize(
-    "is_restarted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a restart discards unconfirmed keys"
-            ),
-        ),
-    ],
-)
-def test_deletion_covers_a_write_in_a_paused_etcd(network, monkeypatch, is_restarted):
-    async def hold_accepts(connection, data):
-        if isinstance(decode_record(data)[0], Accept):
-            records.append(data)
-            raise LogUnavailableError("no confirmation")
-        await append(connection, data)
-
-    (cluster, clients), records, append = network, [], LogConnection.append
-    machine = cluster.machines["gateway-0"]
-    with monkeypatch.context() as patch:
-        patch.setattr(LogConnection, "append", hold_accepts)
-        call_gateway(clients, machine, "id", "text", wait_ms=0, deadline_ms=600_000)
-    if is_restarted:
-        machine.process.crash()
-        cluster.loop.run_for(0.1)
-        cluster.start_machine(machine)
-    cluster.loop.run_for(15)
-    delete_requests(cluster, ["id"])
-    cluster.log.append_record(records[0])
-    cluster.loop.run_for(10)
-    assert call_gateway(clients, machine, "id").error is PrunedError
+    assert_erased(network, "id")

@@ -2,12 +2,13 @@
 
 import pytest
 
+from tests.gateway.erasures import delete_requests
 from tests.gateway.test_admission import block_tasks
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.gateway.test_usage import erase_request, network, read_request_count  # noqa: F401
 from tests.simulation.clients import TENANT
-from venire.feed.errors import PrunedError, UnavailableError
+from venire.feed.errors import PrunedError, UnavailableError, UnknownRequestError
 from venire.gateway.frontend.batches import BatchSubmitter, TextBatch
 from venire.gateway.frontend.derived_ids import IdDeriver
 from venire.gateway.frontend.problems import HttpError
@@ -106,11 +107,11 @@ def test_text_that_is_erased_while_its_call_waits_is_not_stored_again(cluster, g
     first_count, unblock_tasks = read_request_count(cluster), block_tasks(cluster)
     call = start_batch(cluster, ["Text."], gateway=gateway, **fields)
     cluster.loop.run_for(0.3)
-    erase_request(cluster, request_id)
+    assert delete_requests(cluster, [request_id]) == {UnknownRequestError: 1}
     unblock_tasks()
     assert cluster.loop.run_until(call.done, timeout_s=30)
     assert isinstance(call.exception(), PrunedError)
-    assert read_request_count(cluster) == first_count
+    assert read_request_count(cluster) == first_count + 1  # The voided request.
     assert wait_for_ids(cluster, start_batch(cluster, ["Text."], **fields)) != [request_id]
 
 
@@ -127,7 +128,7 @@ def test_text_that_was_refused_under_its_own_id_gets_no_second_one(network):  # 
 
 
 def test_call_beyond_the_rate_limit_takes_no_read_tokens():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         store_tenant(cluster, requests_per_minute=60)
         call = start_batch(cluster, list(map(str, range(700))))
         assert cluster.loop.run_until(call.done, timeout_s=30)

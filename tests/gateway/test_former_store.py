@@ -18,7 +18,7 @@ async def call_inline(function, *arguments):
 @pytest.mark.parametrize("is_signers", [False, True])
 def test_light_gateway_deletes_its_former_store_once_it_has_a_lease(monkeypatch, is_signers):
     monkeypatch.setattr(asyncio, "to_thread", call_inline)
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         *ledger_machines, light_machine = machines = cluster.list_machines("gateway")
         data_directory = cluster.directory / f"{light_machine.name}-data"
         paths = [data_directory / name / "000009.sst" for name in ("store", "corrupt-store-1")]

@@ -14,7 +14,8 @@ from tests.gateway.test_tenant_directory import (
     store_tenant,
 )
 from tests.simulation.clients import TENANT
-from venire.protocol.entries import Accept, encode_record, hash_payload
+from tests.support.entries import build_binding
+from venire.protocol.entries import encode_record
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
 from venire.protocol.requests import compute_input_commitment, compute_request_key
@@ -32,7 +33,9 @@ def append_accept(cluster, request_ids, texts, payload, *, is_itemized=True):
     """Bind requests in the name of gateway-1, with a deadline in 8 s."""
     keyring = Keyring(cluster.keys.gateway_secret, bytes)
     keys = [compute_request_key(TENANT.tenant_id, request_id) for request_id in request_ids]
-    entry = Accept(
+    entry = build_binding(
+        cluster.read_header(),
+        payload,
         gateway="gateway-1",
         model_id=cluster.engine.model.model_id,
         request_keys=tuple(keys),
@@ -43,7 +46,6 @@ def append_accept(cluster, request_ids, texts, payload, *, is_itemized=True):
             for key, text in zip(keys, texts, strict=True)
         ),
         deadlines_ms=(cluster.read_header().time_ms + 8_000,) * len(keys),
-        payload_hash=hash_payload(payload),
         items_hash=hash_items(payload) if is_itemized else b"",
     )
     cluster.log.append_record(encode_record(entry, payload))
@@ -51,7 +53,7 @@ def append_accept(cluster, request_ids, texts, payload, *, is_itemized=True):
 
 @pytest.mark.parametrize("value", [float("nan"), float("inf"), -1, 2**63])
 def test_rate_record_outside_the_range_of_log_time_is_ignored(value):
-    with start_network(3) as (cluster, clients):
+    with start_network() as (cluster, clients):
         store_tenant(cluster, requests_per_minute=600)
         record = build_rate_record(value, time_us=value)
         put_rate_record(cluster, "gateway-1", msgspec.msgpack.encode(record))
@@ -85,7 +87,7 @@ def test_payload_whose_reseal_exceeds_a_record_delays_no_other_reseal():
     "text", [b"a" * (MAX_TEXT_SIZE_BYTES + 1), b"\xff"], ids=["oversized", "not_utf8"]
 )
 def test_text_that_no_frontend_admits_is_not_adopted(text):
-    with start_network(3) as (cluster, clients):
+    with start_network() as (cluster, clients):
         first, second, _ = cluster.list_machines("gateway")
         second.process.crash()
         texts, keyring = [text, b"text"], Keyring(cluster.keys.gateway_secret, bytes)

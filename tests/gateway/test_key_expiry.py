@@ -14,7 +14,7 @@ def test_key_expires_at_gateways_whose_wall_clocks_are_late():
             for process in processes
         ]
 
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         processes = [machine.process for machine in cluster.list_machines("gateway")]
         now = datetime.fromtimestamp(processes[0].read_wall_clock_s(), UTC)
         expiry_time = datetime.fromtimestamp(now.timestamp() + 5, UTC)

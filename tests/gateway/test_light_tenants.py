@@ -29,8 +29,11 @@ from venire.tenancy.tenants import encrypt_tenants
 
 
 @pytest.mark.parametrize("is_rotated", [False, True])
-def test_light_gateway_rejects_tenants_that_the_operator_has_not_signed(monkeypatch, is_rotated):
-    with start_network(3) as (cluster, _):
+@pytest.mark.parametrize("rules_version", [3, 4])
+def test_light_gateway_rejects_tenants_that_the_operator_has_not_signed(
+    monkeypatch, is_rotated, rules_version
+):
+    with start_network(rules_version) as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
         if is_rotated:
             change_policy(cluster, operator_key=ed25519.derive_public_key(b"\1" * 32))
@@ -45,8 +48,11 @@ def test_light_gateway_rejects_tenants_that_the_operator_has_not_signed(monkeypa
         assert "planted" not in list_accepted_keys(cluster, "gateway-2")
 
 
-def test_light_gateway_rejects_tenants_that_a_replaced_operator_key_signs(monkeypatch):
-    with start_network(3) as (cluster, _):
+@pytest.mark.parametrize("rules_version", [3, 4])
+def test_light_gateway_rejects_tenants_that_a_replaced_operator_key_signs(
+    monkeypatch, rules_version
+):
+    with start_network(rules_version) as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
         change_policy(cluster, operator_key=ed25519.derive_public_key(b"\1" * 32))
         cluster.loop.run_for(3)
@@ -101,8 +107,9 @@ def restart_gateway(cluster, name):
     cluster.loop.run_for(3)
 
 
-def test_light_gateway_rejects_earlier_tenants(monkeypatch):
-    with start_network(3) as (cluster, _):
+@pytest.mark.parametrize("rules_version", [3, 4])
+def test_light_gateway_rejects_earlier_tenants(monkeypatch, rules_version):
+    with start_network(rules_version) as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
         row = get_tenants_row(cluster)
         change_keys(cluster, [])
@@ -128,22 +135,8 @@ def test_light_gateway_learns_of_a_change_that_its_source_hides(
         assert list_accepted_keys(cluster, "gateway-2") == expected
 
 
-@pytest.mark.parametrize(
-    "rules_version",
-    [
-        pytest.param(
-            3,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="No header names the latest tenants"
-            ),
-        ),
-        4,
-    ],
-)
-def test_light_gateway_that_reaches_only_its_source_rejects_earlier_tenants(
-    monkeypatch, rules_version
-):
-    with start_network(rules_version) as (cluster, _):
+def test_light_gateway_that_reaches_only_its_source_rejects_earlier_tenants(monkeypatch):
+    with start_network() as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
         cluster.machines["gateway-1"].process.crash()
         replay_tenants(monkeypatch, get_tenants_row(cluster))
@@ -162,7 +155,7 @@ def test_forged_position_renews_no_lease(monkeypatch):
         return replace(message, signed_header=replace(signed_rounds[0], header=header), records={})
 
     signed_rounds = []
-    with start_network(4) as (cluster, _):
+    with start_network() as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
         cluster.machines["gateway-1"].process.crash()
         alter_rounds(monkeypatch, forge_position)
@@ -172,7 +165,7 @@ def test_forged_position_renews_no_lease(monkeypatch):
 
 
 def test_header_proves_each_change_without_an_interruption(monkeypatch):
-    with start_network(4) as (cluster, _):
+    with start_network() as (cluster, _):
         alter_proofs(monkeypatch, lambda _: pytest.fail("version 4 needs no proof"))
         store_tenant(cluster, keys=[FIRST])
         append_change(cluster, [FIRST, SECOND])
@@ -183,7 +176,7 @@ def test_header_proves_each_change_without_an_interruption(monkeypatch):
 
 
 def test_source_that_hides_a_change_is_replaced(monkeypatch):
-    with start_network(4) as (cluster, _):
+    with start_network() as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
         replay_tenants(monkeypatch, get_tenants_row(cluster))
         append_change(cluster, [SECOND])
@@ -275,8 +268,9 @@ def get_tenants_row(cluster):
     return archive.follower.get_records()[TENANTS_RECORD_KEY]
 
 
-def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed():
-    with start_network(3) as (cluster, _):
+@pytest.mark.parametrize("rules_version", [3, 4])
+def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed(rules_version):
+    with start_network(rules_version) as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
         change_policy(cluster, operator_key=ed25519.derive_public_key(b"\1" * 32))
         restart_gateway(cluster, "gateway-2")

@@ -5,12 +5,12 @@ from contextlib import contextmanager
 
 import pytest
 
+from tests.gateway.erasures import delete_requests, hold_submission
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_takeover import assert_all_certified, submit_without_tasks
 from tests.gateway.test_tenant_directory import start_network
-from tests.gateway.test_tombstones import delete_requests
 from tests.simulation.storage import DiskStore
-from venire.feed.errors import PrunedError, UnavailableError
+from venire.feed.errors import PrunedError, UnknownRequestError
 from venire.feed.messages import FeedRound
 from venire.replica.messages import FetchRounds, Poll
 
@@ -29,15 +29,18 @@ def hold_messages(cluster, machine):
 
 
 @pytest.mark.parametrize("duration_s", [1, 10])
-def test_gateway_catches_up_with_its_archive(cluster, clients, duration_s):
-    first, second, _ = cluster.list_machines("gateway")
-    with hold_messages(cluster, first):
-        cluster.loop.run_for(duration_s)
-        assert call_gateway(clients, first, "rejected", "text").error is UnavailableError
-        reply = call_gateway(clients, second, "id", "text").reply
-    cluster.loop.run_for(2)
-    assert call_gateway(clients, first, "id").reply == reply
-    assert call_gateway(clients, first, "later", "text").get_status() == "certified"
+@pytest.mark.parametrize(("rules_version", "status"), [(3, "UnavailableError"), (4, "certified")])
+def test_gateway_catches_up_with_its_archive(rules_version, status, duration_s):
+    with start_network(rules_version) as (cluster, clients):
+        first, second, _ = cluster.list_machines("gateway")
+        with hold_messages(cluster, first):
+            cluster.loop.run_for(duration_s)
+            assert call_gateway(clients, first, "early", "text").get_status() == status
+            reply = call_gateway(clients, second, "id", "text").reply
+        cluster.loop.run_for(2)
+        assert get_source_name(cluster, first) == first.name
+        assert call_gateway(clients, first, "id").reply == reply
+        assert call_gateway(clients, first, "later", "text").get_status() == "certified"
 
 
 def test_archive_stops_sending_to_a_silent_gateway(cluster, clients):
@@ -56,11 +59,13 @@ def test_other_gateways_take_over_from_a_gateway_whose_archive_answers_polls(clu
         assert_all_certified(clients, second, wait_ms=2_500)
 
 
-def test_silent_gateway_may_hold_any_deleted_request(cluster, clients):
+def test_deletion_covers_a_request_at_a_gateway_that_does_not_hear_its_archive(cluster, clients):
+    record = hold_submission((cluster, clients), "id")
     with hold_messages(cluster, cluster.machines["gateway-0"]):
         cluster.loop.run_for(1)
-        assert delete_requests(cluster, ["id"], gateway="gateway-1") == {None: 1}
-    assert call_gateway(clients, cluster.machines["gateway-2"], "id", "text").error is PrunedError
+        assert delete_requests(cluster, ["id"]) == {UnknownRequestError: 1}
+    cluster.log.append_record(record)
+    assert call_gateway(clients, cluster.machines["gateway-2"], "id").error is PrunedError
 
 
 def get_source_name(cluster, machine):
@@ -68,7 +73,7 @@ def get_source_name(cluster, machine):
 
 
 def test_gateway_uses_another_archive_while_its_own_is_silent():
-    with start_network(4) as (cluster, clients):
+    with start_network() as (cluster, clients):
         first, second, _ = cluster.list_machines("gateway")
         with hold_messages(cluster, first):
             cluster.loop.run_for(1.5)

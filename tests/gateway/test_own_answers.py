@@ -14,7 +14,6 @@ from venire.feed.messages import FeedRound
 from venire.feed.proofs import RepeatedProofs
 from venire.protocol.certificate import Reply
 from venire.protocol.entries import Settle
-from venire.protocol.limits import RULES_VERSION
 
 BOTH_GATEWAYS = pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
 
@@ -22,7 +21,7 @@ BOTH_GATEWAYS = pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
 @pytest.fixture
 def network():
     """gateway-2 is a light gateway, whose source is gateway-0."""
-    with start_network(RULES_VERSION) as network:
+    with start_network() as network:
         yield network
 
 

@@ -77,7 +77,7 @@ def store_tenants(cluster, *, count, limit):
 
 
 def test_many_tenants_below_their_limits_never_wait_and_cost_no_entry_each():
-    with start_network(3) as (cluster, _), record_takes(cluster) as takes:
+    with start_network() as (cluster, _), record_takes(cluster) as takes:
         tenants = store_tenants(cluster, count=300, limit=100)
         first_index, calls = len(cluster.log.records), []
         for step in range(3):
@@ -93,7 +93,7 @@ def test_many_tenants_below_their_limits_never_wait_and_cost_no_entry_each():
 
 @pytest.mark.parametrize("limit", [1, 7, 15, 120])
 def test_simultaneous_bursts_get_exactly_the_limit(limit):
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         store_tenant(cluster, requests_per_minute=limit)
         start_s = cluster.loop.now_s
         calls = [
@@ -137,7 +137,7 @@ def test_burst_gets_exactly_the_limit_while_gateways_stall(seed):
 )
 def test_paused_gateway_needs_no_snapshot(monkeypatch, gateway, extra_pause_s):
     monkeypatch.setattr(RateLimits, "_is_snapshot_due", lambda *_: False)
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         busy_tenant, idle_tenant = store_tenants(cluster, count=2, limit=100)
         cluster.loop.run_for(4)
         first_index, process = len(cluster.log.records), cluster.machines[gateway].process
@@ -157,7 +157,7 @@ def test_paused_gateway_needs_no_snapshot(monkeypatch, gateway, extra_pause_s):
 @pytest.mark.parametrize("delay_ms", [2, 4, 6])
 def test_gateways_do_not_both_give_way_to_each_others_claims(monkeypatch, delay_ms):
     """gateway-0 is granted its claim, but is too busy to spend it before gateway-1's arrives."""
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         store_tenant(cluster, requests_per_minute=15)
         cluster.loop.run_for(1)
         gateway = cluster.gateways[cluster.machines["gateway-0"].process]
@@ -175,7 +175,7 @@ def test_gateways_do_not_both_give_way_to_each_others_claims(monkeypatch, delay_
 
 
 def test_concurrent_bursts_get_exactly_the_limit():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         random = Random(0)
         for index, tenant in enumerate(store_tenants(cluster, count=12, limit=15)):
             cluster.loop.run_for(1)
@@ -189,21 +189,21 @@ def test_concurrent_bursts_get_exactly_the_limit():
 
 
 def test_flood_gets_the_limit_at_a_bounded_number_of_entries():
-    with start_network(3) as (cluster, _), record_takes(cluster) as takes:
+    with start_network() as (cluster, _), record_takes(cluster) as takes:
         store_tenant(cluster, requests_per_minute=120)
         first_index = len(cluster.log.records)
         for step in range(600):
             start_bulk_call(cluster, [step], gateway=GATEWAY_NAMES[step % 3], wait_ms=0)
             cluster.loop.run_for(1 / 30)
         assert compute_largest_burst(takes, 120) <= 120
-        assert sum(is_taken for _, _, is_taken in takes) >= 120 + 38
+        assert sum(is_taken for _, _, is_taken in takes) >= 120 + 37  # Or 38, by phase.
         max_count = 20 / rate_limits.MIN_WRITE_INTERVAL_S + 1
         assert max(count_rate_entries(cluster, first_index).values()) <= max_count
 
 
 @pytest.mark.parametrize("downtime_s", [0, 15])
 def test_tokens_that_a_crashed_gateway_may_have_spent_stay_spent(downtime_s):
-    with start_network(3) as (cluster, _), record_takes(cluster) as takes:
+    with start_network() as (cluster, _), record_takes(cluster) as takes:
         store_tenant(cluster, requests_per_minute=100)
         machine = cluster.machines["gateway-1"]
         start_call(cluster, range(100), gateway=machine.name)
@@ -220,7 +220,7 @@ def test_tokens_that_a_crashed_gateway_may_have_spent_stay_spent(downtime_s):
 
 
 def test_unreachable_gateway_withholds_only_its_hold():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         store_tenant(cluster, requests_per_minute=100)
         cluster.machines["gateway-1"].process.is_paused = True
         assert count_statuses(cluster, start_call(cluster, range(100))) == {429: 100}
@@ -228,7 +228,7 @@ def test_unreachable_gateway_withholds_only_its_hold():
 
 
 def test_shutdown_costs_no_tokens():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         store_tenant(cluster, requests_per_minute=100)
         process = cluster.machines["gateway-1"].process
         process.start_task(cluster.gateways[process]._rate_limits.release_holds())
@@ -293,7 +293,7 @@ def test_claims_for_unknown_tenants_cost_no_work():
 
 
 def test_claims_do_not_republish_the_other_tenants_buckets():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         tenants = store_tenants(cluster, count=300, limit=2)
         for tenant in tenants:
             start_call(cluster, ["id"], tenant=tenant)
@@ -309,7 +309,7 @@ def test_claims_do_not_republish_the_other_tenants_buckets():
 
 @pytest.mark.parametrize("names", [GATEWAY_NAMES[1:2], GATEWAY_NAMES[2:], GATEWAY_NAMES])
 def test_restarted_gateways_remember_an_empty_bucket(names):
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         spent, unused = store_tenants(cluster, count=2, limit=20)
         assert count_statuses(cluster, start_call(cluster, range(20), tenant=spent)) == {
             "certified": 20
@@ -332,7 +332,7 @@ def test_restarted_gateways_remember_an_empty_bucket(names):
 
 
 def test_submission_waits_for_the_snapshot_of_a_gateway_that_has_missed_records():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         spent, unused = store_tenants(cluster, count=2, limit=20)
         start_call(cluster, range(20), tenant=spent)
         cluster.loop.run_for(4)

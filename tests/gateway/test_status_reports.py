@@ -265,7 +265,7 @@ def test_expiring_certificate_is_a_warning(parts, name, day_count, expected_text
 
 
 def test_gateways_learn_the_client_ports_of_each_other():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         stores = [gateway.store for gateway in cluster.gateways.values()]
         for port, store in enumerate(stores, 9000):
             store._api_port = port
@@ -290,7 +290,7 @@ def test_filling_disk_is_a_warning(parts, duration_s, expected_text):
 
 
 def test_gateways_learn_the_disk_forecasts_of_all_replicas():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         cluster.archives[cluster.machines["gateway-1"].process].follower.disk_forecast.full_in_s = 7
         cluster.loop.run_for(1)
         for process, gateway in cluster.gateways.items():

@@ -15,16 +15,18 @@ from venire.archive.erasure import eraser
 from venire.archive.usage import compute_shard
 from venire.feed.records import RateRecord, SharedRecords, UsageRecord, derive_usage_key
 from venire.gateway.admission.rate_limits import derive_rate_key
-from venire.ledger.schema import SharedRecord
+from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import (
     Accept,
+    ChangeTenants,
     Erase,
     ErasureTarget,
     PutRecord,
     encode_record,
     hash_payload,
 )
+from venire.protocol.limits import RULES_VERSION
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import ApiKeyRecord, encrypt_tenants, hash_api_key
 from venire.tenancy.tenants_file import FileTenant, TenantsRecord, convert_tenants
@@ -36,7 +38,7 @@ FIRST, SECOND, PLANTED = (
 
 
 @contextmanager
-def start_network(rules_version):
+def start_network(rules_version=RULES_VERSION):
     options = {"gateway_count": 2, "light_gateway_count": 1, "rules_version": rules_version}
     with SimulatedCluster(**options) as cluster:
         for _ in range(10):
@@ -84,13 +86,16 @@ def publish_file(cluster, gateway, keys, **fields):
     put_record(cluster, gateway, gateway.encode(), record)
 
 
-def store_tenant(cluster, **fields):
-    keys = cluster.keys
-    value = encrypt_tenants([replace(TENANT, **fields)], Keyring(keys.gateway_secret, bytes))
-    append_entry(
-        cluster,
-        sign_tenants(value, None, network_id=keys.network_id, operator_secret=keys.operator_secret),
+def store_tenant(cluster, voided_keys=(), **fields):
+    keys, row = cluster.keys, cluster.read_tables("signer-0").records.rows.get(TENANTS_RECORD_KEY)
+    entry = sign_tenants(
+        encrypt_tenants([replace(TENANT, **fields)], Keyring(keys.gateway_secret, bytes)),
+        row and msgspec.msgpack.decode(row.value, type=ChangeTenants),
+        network_id=keys.network_id,
+        operator_secret=keys.operator_secret,
+        voided_keys=voided_keys,
     )
+    append_entry(cluster, entry)
 
 
 def change_policy(cluster, **changes):
@@ -130,7 +135,7 @@ def test_gateway_cannot_change_the_tenants_in_the_log(rules_version):
 
 
 def test_new_network_never_reads_a_published_file():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         publish_file(cluster, "gateway-1", [PLANTED])
         assert list_accepted_keys(cluster, "gateway-0") == []
 
@@ -156,7 +161,7 @@ def test_published_files_apply_until_their_import_and_end_with_their_writer():
 
 
 def test_retirement_restores_a_rate_limit_that_the_gateway_exhausted():
-    with start_network(3) as (cluster, clients):
+    with start_network() as (cluster, clients):
         first = cluster.machines["gateway-0"]
         store_tenant(cluster, requests_per_minute=10)
         put_rate_record(cluster, "gateway-1", msgspec.msgpack.encode(build_rate_record(2**52)))
@@ -181,7 +186,7 @@ def test_gateway_can_falsify_only_the_usage_that_is_reported_under_its_name():
         [row] = cluster.archives[first.process]._usage.build_report([TENANT]).usage
         return row
 
-    with start_network(3) as (cluster, clients):
+    with start_network() as (cluster, clients):
         gateway = cluster.gateways[(first := cluster.machines["gateway-0"]).process]
         store_tenant(cluster)
         call_gateway(clients, first, "a", "text")
@@ -205,7 +210,7 @@ def test_record_that_a_source_forged_ends_with_its_retirement(monkeypatch):
             message, records=message.records | {key: SharedRecord(1, value, "gateway-1")}
         )
 
-    with start_network(3) as (cluster, clients):
+    with start_network() as (cluster, clients):
         keyring = Keyring(cluster.keys.gateway_secret, bytes)
         key = get_rate_key(cluster, "gateway-1")
         value = keyring.encrypt_record(msgspec.msgpack.encode(build_rate_record(2**52)))

@@ -16,7 +16,7 @@ FLOOD_PER_SECOND = 1_000
 
 @pytest.fixture
 def cluster():
-    with start_network(3) as (cluster, _):
+    with start_network() as (cluster, _):
         yield cluster
 
 

@@ -71,12 +71,12 @@ def test_network_under_rules_version_1_serves_again_after_its_upgrade():
     ("message_type", "name"), [(Status, "gateway-1"), (LightHeartbeat, "gateway-2")]
 )
 def test_status_names_a_gateway_of_an_earlier_release(message_type, name):
-    with start_network(RULES_VERSION) as (cluster, _):
+    with start_network() as (cluster, _):
         process = cluster.machines["gateway-0"].process
         find_peer_errors = cluster.archives[process].follower.find_peer_errors
         assert process.context.run(find_peer_errors)[name] is None
         cluster.loop.intercept_messages(
-            message_type, lambda _, __, message: [replace(message, supports_queries=False)]
+            message_type, lambda _, __, message: [replace(message, rules_version=3)]
         )
         cluster.loop.run_for(0.5)
         assert process.context.run(find_peer_errors)[name] == OLD_PEER_DETAIL
@@ -84,7 +84,7 @@ def test_status_names_a_gateway_of_an_earlier_release(message_type, name):
 
 def test_light_gateway_refuses_a_source_of_an_earlier_release(monkeypatch):
     monkeypatch.setattr(connection, "logger", logger := MagicMock())
-    with start_network(RULES_VERSION) as (cluster, clients):
+    with start_network() as (cluster, clients):
         cluster.loop.intercept_messages(
             LedgerHeartbeat, lambda _, __, message: [replace(message, supports_lookups=False)]
         )

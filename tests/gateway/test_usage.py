@@ -4,29 +4,39 @@ import json
 from itertools import permutations
 
 import pytest
-from msgspec.msgpack import decode, encode
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from tests.gateway.erasures import delete_requests, hold_submission, start_deletion
 from tests.gateway.test_admission import block_tasks, count_statuses, start_call
 from tests.gateway.test_light import call_gateway
-from tests.gateway.test_tenant_directory import change_policy, start_network, store_tenant
+from tests.gateway.test_tenant_directory import (
+    append_entry,
+    change_policy,
+    start_network,
+    store_tenant,
+)
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
-from tests.simulation.storage import LOG_NAME, DiskStore, LogConnection
-from venire.archive.usage import UsageMeter
+from tests.simulation.storage import LOG_NAME, DiskStore
+from tests.support.entries import build_pruning_fields
+from venire.archive.usage import UsageMeter, compute_shard
 from venire.archive.usage_counter import UnpublishedUsage
-from venire.feed.calls import GetUsage
-from venire.feed.records import UsageRecord
-from venire.log.interface import LogUnavailableError
-from venire.protocol.entries import Accept, decode_record
-from venire.replica.messages import ErasedUsage
+from venire.feed.calls import ApplyEntry, GetUsage
+from venire.feed.errors import PrunedError, UnavailableError
+from venire.feed.records import SharedRecords, UsageRecord, derive_usage_key
+from venire.protocol.entries import PutRecord
+from venire.tenancy.keyring import Keyring
 
 
 @pytest.fixture
 def network(request):
-    with start_network(getattr(request, "param", 3)) as (cluster, clients):
+    with start_network(getattr(request, "param", 4)) as (cluster, clients):
         store_tenant(cluster)
         yield cluster, clients
+
+
+with_both_rules = pytest.mark.parametrize("network", [3, 4], indirect=True)
 
 
 def read_usage(cluster, name):
@@ -44,6 +54,7 @@ def read_request_count(cluster):
     return sum(row.request_count for row in read_usage(cluster, "gateway-1"))
 
 
+@with_both_rules
 def test_id_that_every_gateway_receives_counts_once(network):
     cluster, clients = network
     first_count = read_request_count(cluster)
@@ -56,28 +67,21 @@ def test_id_that_every_gateway_receives_counts_once(network):
 
 @pytest.mark.parametrize("name", ["gateway-0", "gateway-2"])
 @pytest.mark.parametrize("is_retried", [False, True])
-def test_request_whose_append_is_not_confirmed_counts_once(network, monkeypatch, name, is_retried):
-    async def append_without_accepts(connection, data):
-        if isinstance(decode_record(data)[0], Accept):
-            records.append(data)
-            raise LogUnavailableError("no confirmation")
-        await append(connection, data)
-
+def test_request_whose_append_is_not_confirmed_counts_once(network, name, is_retried):
     cluster, clients = network
-    first_count, records, append = read_request_count(cluster), [], LogConnection.append
+    first_count = read_request_count(cluster)
     machine, options = cluster.machines[name], {"wait_ms": 0, "deadline_ms": 20_000}
-    with monkeypatch.context() as patch:
-        patch.setattr(LogConnection, "append", append_without_accepts)
-        assert call_gateway(clients, machine, "id", "text", **options).error
+    record = hold_submission(network, "id", gateway=name, deadline_ms=20_000)
     cluster.loop.run_for(2)
     block_tasks(cluster)
-    cluster.log.append_record(records[0])
+    cluster.log.append_record(record)
     cluster.loop.run_for(0.2)
     if is_retried:
         assert call_gateway(clients, machine, "id", "text", **options).reply
     assert read_request_count(cluster) == first_count + 1
 
 
+@with_both_rules
 def test_request_whose_round_is_skipped_counts(network, monkeypatch):
     cluster, clients = network
     first_count = read_request_count(cluster)
@@ -87,6 +91,7 @@ def test_request_whose_round_is_skipped_counts(network, monkeypatch):
     assert read_request_count(cluster) == first_count + 1
 
 
+@with_both_rules
 def test_crash_loses_no_count(network):
     cluster, clients = network
     first_count, machine = read_request_count(cluster), cluster.machines["gateway-0"]
@@ -129,10 +134,7 @@ def read_totals(cluster, name):
 
 
 def erase_request(cluster, request_id):
-    process = cluster.machines["gateway-1"].process
-    task = process.start_task(cluster.frontends[process].erase_request(TENANT, request_id))
-    assert cluster.loop.run_until(task.done, timeout_s=20)
-    task.result()
+    assert delete_requests(cluster, [request_id]) == {None: 1}
 
 
 @pytest.mark.parametrize("name", ["gateway-0", "gateway-2"])
@@ -154,21 +156,12 @@ def test_erased_request_of_a_crashed_gateway_counts_before_and_after_its_restart
         assert not list(cluster.read_tables(name).unpublished_usage.scan())
 
 
-def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(network, monkeypatch):
-    async def hold_accepts(connection, data):
-        if isinstance(decode_record(data)[0], Accept):
-            records.append(data)
-            raise LogUnavailableError("no confirmation")
-        await append(connection, data)
-
+def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(network):
     cluster, clients = network
-    first_count, records, append = read_request_count(cluster), [], LogConnection.append
-    machine = cluster.machines["gateway-0"]
-    with monkeypatch.context() as patch:
-        patch.setattr(LogConnection, "append", hold_accepts)
-        call_gateway(clients, machine, "id", "text", wait_ms=0)
+    first_count, machine = read_request_count(cluster), cluster.machines["gateway-0"]
+    record = hold_submission(network, "id")
     machine.process.crash()
-    cluster.log.append_record(records[0])
+    cluster.log.append_record(record)
     cluster.loop.run_for(1)
     erase_request(cluster, "id")
     cluster.start_machine(machine)
@@ -177,7 +170,7 @@ def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(netwo
     assert read_request_count(cluster) == first_count + 2
 
 
-def erase_request_during_disk_loss(network, *, is_pruned=False, is_witness_paused=False):
+def erase_request_during_disk_loss(network, *, is_pruned=False, is_peer_paused=False):
     """gateway-0 binds a request, and returns without its disk. Return the expected totals."""
     cluster, clients = network
     machine = cluster.machines["gateway-0"]
@@ -186,12 +179,12 @@ def erase_request_during_disk_loss(network, *, is_pruned=False, is_witness_pause
     assert call_gateway(clients, machine, "id", "text").has_outcome()
     machine.process.crash()
     if is_pruned:
-        change_policy(cluster, pruned_round=cluster.read_header().round)
+        change_policy(cluster, **build_pruning_fields(cluster.read_header()))
         cluster.loop.run_for(5)
     else:
         erase_request(cluster, "id")
     machine.store = DiskStore()
-    cluster.machines["gateway-1"].process.is_paused = is_witness_paused
+    cluster.machines["gateway-1"].process.is_paused = is_peer_paused
     cluster.start_machine(machine)
     cluster.loop.run_for(5)
     assert call_gateway(clients, machine, "other", "text").has_outcome()
@@ -205,58 +198,20 @@ def test_erased_request_counts_after_its_gateway_loses_its_disk(network, is_prun
     expected = erase_request_during_disk_loss(network, is_pruned=is_pruned)
     for name in ("gateway-0", "gateway-1"):
         assert read_totals(cluster, name) == expected
-        assert read_usage(cluster, name)[0].by_gateway["gateway-0 via gateway-1"] == (1, 4)
         assert not list(cluster.read_tables(name).unpublished_usage.scan())
-
-
-def test_witness_can_falsify_only_the_totals_that_name_it(network):
-    def forge_rows(_, __, message):
-        [position] = [decode(data, type=UsageRecord).position for data in message.rows]
-        records = [
-            UsageRecord("2020-01", {b"": (1, 1)}, position),
-            UsageRecord("2020-01", {TENANT.tenant_id: (2, 1)}, position),
-            *(
-                UsageRecord(month, {TENANT.tenant_id: (1, 900)}, item)
-                for item in range(2 * position)
-            ),
-        ]
-        return [ErasedUsage([b"invalid", *map(encode, records)])]
-
-    cluster, _ = network
-    month = read_usage(cluster, "gateway-1")[0].month
-    cluster.loop.intercept_messages(ErasedUsage, forge_rows)
-    request_count, size_bytes = erase_request_during_disk_loss(network)
-    for name in ("gateway-0", "gateway-1"):
-        assert read_totals(cluster, name) == (request_count, size_bytes - 4 + 900)
-        assert read_usage(cluster, name)[0].by_gateway["gateway-0 via gateway-1"] == (1, 900)
 
 
 def test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down(network):
     cluster, _ = network
-    expected = erase_request_during_disk_loss(network, is_witness_paused=True)
+    expected = erase_request_during_disk_loss(network, is_peer_paused=True)
     cluster.machines["gateway-1"].process.resume()
     cluster.loop.run_for(15)
     assert read_totals(cluster, "gateway-1") == expected
 
 
-@pytest.mark.parametrize(
-    "network",
-    [
-        4,
-        pytest.param(
-            3,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a gateway waits only 30 s for the others' counts",
-            ),
-        ),
-    ],
-    indirect=True,
-)
 def test_erased_request_counts_if_the_other_gateways_stay_down_for_a_minute(network):
     cluster, _ = network
-    expected = erase_request_during_disk_loss(network, is_witness_paused=True)
+    expected = erase_request_during_disk_loss(network, is_peer_paused=True)
     cluster.loop.run_for(40)
     cluster.machines["gateway-1"].process.resume()
     cluster.loop.run_for(15)
@@ -265,7 +220,7 @@ def test_erased_request_counts_if_the_other_gateways_stay_down_for_a_minute(netw
 
 def test_gateway_publishes_while_another_stays_down(network):
     cluster, _ = network
-    erase_request_during_disk_loss(network, is_witness_paused=True)
+    erase_request_during_disk_loss(network, is_peer_paused=True)
     cluster.loop.run_for(30)
     assert not list(cluster.read_tables("gateway-0").unpublished_usage.scan())
 
@@ -291,15 +246,16 @@ def test_request_that_is_erased_during_a_short_partition_of_the_source_counts(ne
     assert read_request_count(cluster) == first_count + 2
 
 
-def test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answers():
-    with SimulatedCluster(gateway_count=3, rules_version=3) as cluster:
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_erased_request_counts_after_every_gateway_that_counted_it_has_stopped(is_retired):
+    with SimulatedCluster(gateway_count=3) as cluster:
         for _ in range(10):
             cluster.add_node()
         clients, run_for = Clients(cluster), cluster.loop.run_for
         assert clients.wait_for_service(timeout_s=30)
         store_tenant(cluster)
         first_count = read_request_count(cluster)
-        owner, witness, third = (cluster.machines[f"gateway-{index}"] for index in range(3))
+        owner, second, third = (cluster.machines[f"gateway-{index}"] for index in range(3))
         assert call_gateway(clients, owner, "id", "text").has_outcome()
         for machine in (owner, third):
             machine.process.crash()
@@ -307,21 +263,19 @@ def test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answer
         erase_request(cluster, "id")
         cluster.start_machine(third)
         run_for(10)
-        if read_totals(cluster, "gateway-2")[0] != first_count + 1:
-            pytest.fail("gateway-2 did not recover the count")
-        witness.process.is_paused = True
+        second.process.crash()
+        if is_retired:
+            change_policy(cluster, gateways=cluster.keys.genesis.policy.gateways[::2])
+        assert read_totals(cluster, "gateway-2")[0] == first_count + 1
         cluster.start_machine(owner)
         run_for(10)
-        if not call_gateway(clients, owner, "other", "text").has_outcome():
-            pytest.fail("gateway-0 does not serve")
+        assert call_gateway(clients, owner, "other", "text").has_outcome()
         run_for(15)
-        assert read_totals(cluster, "gateway-0")[0] == first_count + 2
-        run_for(25)
-        by_gateway = read_usage(cluster, "gateway-2")[0].by_gateway
-        assert by_gateway["gateway-0 via gateway-1 via gateway-2"] == (1, 4)
+        for name in ("gateway-0", "gateway-2"):
+            assert read_totals(cluster, name)[0] == first_count + 2
 
 
-def test_count_survives_disk_losses_that_return_it_to_its_witness(network):
+def test_count_survives_alternating_disk_losses(network):
     cluster, clients = network
     first_count, light = read_request_count(cluster), cluster.machines["gateway-2"]
     assert call_gateway(clients, light, "id", "text").has_outcome()
@@ -336,32 +290,78 @@ def test_count_survives_disk_losses_that_return_it_to_its_witness(network):
         assert read_totals(cluster, name)[0] == first_count + 1
 
 
-@pytest.mark.parametrize("witness", ["gateway-1", "gateway-1 via gateway-1"])
-def test_repeated_witness_is_listed_once(network, witness):
-    def relay_rows(_, __, message):
-        [record] = [decode(data, type=UsageRecord) for data in message.rows]
-        relayed = replace(record, totals={}, witnessed_totals={witness: record.totals})
-        return [ErasedUsage([encode(relayed)])]
+@pytest.mark.parametrize("network", [3], indirect=True)
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["expired", "deleted"])
+def test_accept_is_erased_only_once_its_usage_is_published(network, is_upgraded, is_deleted):
+    """Its billing data is in its payload, which gateway-0 needs after the loss of its disk."""
+    cluster, clients = network
+    first_count, (owner, other, _) = read_request_count(cluster), cluster.list_machines("gateway")
+    assert call_gateway(clients, owner, "id", "text").has_outcome()
+    owner.process.crash()
+    owner.store = DiskStore()
+    if is_upgraded:
+        change_policy(cluster, rules_version=4)
+    if is_deleted:
+        deletion = start_deletion(cluster, "id")
+        assert cluster.loop.run_until(deletion.done, timeout_s=5)
+        with pytest.raises(UnavailableError, match="venire admin policy upgrade"):
+            deletion.result()
+    else:
+        store_tenant(cluster, retention_ms=1_000)
+    cluster.loop.run_for(20)
+    cluster.start_machine(owner)
+    cluster.loop.run_for(25)
+    if is_deleted:
+        erase_request(cluster, "id")
+    assert call_gateway(clients, other, "id").error is PrunedError
+    for name in ("gateway-0", "gateway-1"):
+        assert read_totals(cluster, name)[0] == first_count + 1
 
-    cluster, _ = network
-    cluster.loop.intercept_messages(ErasedUsage, relay_rows)
-    expected = erase_request_during_disk_loss(network)
-    assert read_totals(cluster, "gateway-0") == expected
-    names = read_usage(cluster, "gateway-0")[0].by_gateway
-    assert [name for name in names if " via " in name] == ["gateway-0 via gateway-1"]
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+def test_accept_is_pruned_only_once_its_usage_is_published(network):
+    def submit_policy():
+        task = other.process.start_task(perform_operation(ApplyEntry(entry), False))
+        assert cluster.loop.run_until(task.done, timeout_s=10)
+        return task.exception()
+
+    cluster, clients = network
+    owner, other, _ = cluster.list_machines("gateway")
+    perform_operation = cluster.archives[other.process]._perform_operation
+    assert call_gateway(clients, owner, "id", "text").has_outcome()
+    owner.process.crash()
+    fields = build_pruning_fields(cluster.read_header())
+    entry = cluster.keys.sign_policy(replace(cluster.keys.genesis.policy, sequence=1, **fields))
+    cluster.loop.run_for(11)
+    assert isinstance(submit_policy(), UnavailableError)
+    cluster.start_machine(owner)
+    cluster.loop.run_for(15)
+    assert submit_policy() is None
 
 
-@pytest.mark.parametrize("witness", ["unlisted", "gateway-0 via unlisted", "<b>"])
-def test_count_with_invalid_witnesses_is_ignored(network, witness):
-    def forge_rows(_, __, message):
-        [record] = [decode(data, type=UsageRecord) for data in message.rows]
-        forged = replace(record, totals={}, witnessed_totals={witness: {TENANT.tenant_id: (1, 9)}})
-        return [ErasedUsage([encode(forged), *message.rows])]
-
-    cluster, _ = network
-    cluster.loop.intercept_messages(ErasedUsage, forge_rows)
-    expected = erase_request_during_disk_loss(network)
-    assert read_totals(cluster, "gateway-0") == expected
+def test_counts_of_witnesses_that_release_0_4_0_stored_are_kept(network):
+    """One is in gateway-0's record, and one in its archive's unpublished rows."""
+    cluster, clients = network
+    first_count, machine = read_request_count(cluster), cluster.machines["gateway-0"]
+    keyring, totals = Keyring(cluster.keys.gateway_secret, bytes), {TENANT.tenant_id: (2, 9)}
+    key = derive_usage_key(
+        SharedRecords(None, keyring), "gateway-0", "2020-01", compute_shard(TENANT.tenant_id)
+    )
+    value = keyring.encrypt_record(encode(UsageRecord("2020-01", {}, 1, {"gateway-1": totals})))
+    append_entry(cluster, PutRecord(gateway="gateway-0", key=key, version=1, value=value))
+    row = keyring.encrypt_record(encode(["gateway-0", "2020-01", totals, "gateway-1 via old"]))
+    cluster.archives[machine.process].follower.ledger.tables.unpublished_usage[2] = row
+    cluster.loop.run_for(1)
+    machine.process.crash()
+    cluster.loop.run_for(0.1)
+    cluster.start_machine(machine)
+    assert clients.wait_for_service(timeout_s=15)
+    assert read_request_count(cluster) > first_count + 4
+    assert read_usage(cluster, "gateway-1")[0].by_gateway == {
+        "gateway-0 via gateway-1": (2, 9),
+        "gateway-0 via gateway-1 via old": (2, 9),
+    }
 
 
 def restart_with_paused_scan(network, monkeypatch):
@@ -392,8 +392,8 @@ def restart_with_paused_scan(network, monkeypatch):
 
 def start_usage_call(cluster):
     process = cluster.machines["gateway-0"].process
-    backend = cluster.frontends[process]._backend
-    return process.start_task(backend.perform_operation(GetUsage(TENANT.tenant_id), b"tenant"))
+    perform_operation = cluster.archives[process]._perform_operation
+    return process.start_task(perform_operation(GetUsage(TENANT.tenant_id), True))
 
 
 def wait_for_request_count(cluster, call):
@@ -406,7 +406,8 @@ def test_request_that_is_erased_between_a_report_and_the_scan_counts(network, mo
     first_count = read_request_count(cluster)
     resume_scan = restart_with_paused_scan(network, monkeypatch)
     cluster.loop.run_for(0.5)
-    wait_for_request_count(cluster, start_usage_call(cluster))
+    call = start_usage_call(cluster)
+    assert cluster.loop.run_until(call.done, timeout_s=20) and call.exception()
     erase_request(cluster, "id")
     resume_scan()
     assert call_gateway(clients, cluster.machines["gateway-0"], "other", "text").has_outcome()
@@ -414,18 +415,7 @@ def test_request_that_is_erased_between_a_report_and_the_scan_counts(network, mo
     assert read_request_count(cluster) == first_count + 2
 
 
-@pytest.mark.parametrize(
-    "scan_duration_s",
-    [
-        2,
-        pytest.param(
-            8,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a report waits only 5 s for the scan"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("scan_duration_s", [2, 8])
 def test_report_after_a_catch_up_has_the_unpublished_counts(network, monkeypatch, scan_duration_s):
     cluster, _ = network
     first_count = read_request_count(cluster)
@@ -433,4 +423,7 @@ def test_report_after_a_catch_up_has_the_unpublished_counts(network, monkeypatch
     call = start_usage_call(cluster)
     cluster.loop.run_for(scan_duration_s)
     resume_scan()
+    if scan_duration_s > 5:
+        assert isinstance(call.exception(), UnavailableError)
+        call = start_usage_call(cluster)
     assert wait_for_request_count(cluster, call) == first_count + 1

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from tests.keys.networks import start_network
 from tests.simulation.checks import check_agreement
 from tests.simulation.keys import KeyDisk
-from venire.archive.operator_entries import apply_operator_entry
 from venire.feed.errors import ConflictError
 from venire.protocol.entries import Accept, decode_record, encode_record
 from venire.replica.keys.store import KeyStore
@@ -112,28 +111,29 @@ def test_agreement_check_detects_a_key_set_that_forgets(network, monkeypatch):
     assert any(check_agreement(network.cluster, network.clients.history))
 
 
-def test_upgrade_waits_for_the_keys_of_earlier_versions():
+def read_fill_percents(network):
+    """`policy upgrade` waits until there is none."""
+    process = network.machines["gateway-0"].process
+    describe_network = network.cluster.archives[process]._operations._describe_network
+    return process.context.run(describe_network).key_set_fill_percents
+
+
+def test_upgrade_waits_for_the_keys_of_earlier_versions(monkeypatch):
     with start_network(rules_version=3) as network:
-        cluster, machines = network.cluster, network.cluster.list_machines("gateway", "signer")
+        cluster = network.cluster
         network.certify_requests([f"early-{index}" for index in range(8)])
         repeat_bindings(network)
         network.append_rounds(100)
-        assert not any(machine.key_disk.begin_operation for machine in machines)
-        policy = replace(cluster.keys.genesis.policy, sequence=1, rules_version=4)
-        entry, process = cluster.keys.sign_policy(policy), network.machines["gateway-0"].process
-
-        def submit_policy():
-            task = process.start_task(apply_operator_entry(get_follower(network), entry))
-            network.wait_until(task.done)
-            return task.result()
-
-        slow_worker = network.machines["signer-2"]
+        (slow_worker := network.machines["signer-2"]).key_disk = KeyDisk()
+        network.restart_machine("signer-2")
+        monkeypatch.setattr(KeyDisk, "copy_after_crash", lambda disk, _: disk)
         slow_worker.key_disk.delay_s = 3.0
-        with pytest.raises(ConflictError, match=r"filled their key sets: signer-2 0%$"):
-            submit_policy()
+        network.loop.run_for(2)
+        assert read_fill_percents(network) == {"signer-2": 0}
         slow_worker.key_disk.delay_s = 0.0
-        assert encode_record(entry) not in [record.data for record in cluster.log.records]
-        submit_policy()
+        network.wait_until(lambda: not read_fill_percents(network))
+        policy = replace(cluster.keys.genesis.policy, sequence=1, rules_version=4)
+        cluster.log.append_record(encode_record(cluster.keys.sign_policy(policy)))
         network.wait_until(lambda: cluster.read_header().rules_version == 4)
         repeat_bindings(network)
         assert network.call_gateway("gateway-2", "early-0", "other").error is ConflictError

@@ -106,7 +106,7 @@ def test_each_version_rejects_the_entries_of_the_other():
 
 def test_replica_that_lacks_the_version_says_so_at_its_first_epoch():
     log = create_log()
-    assert log.change_policy(rules_version=limits.MAX_RULES_VERSION + 1)
+    assert log.change_policy(rules_version=limits.RULES_VERSION + 1)
     header = log.cut_round()
     with pytest.raises(UnsupportedRulesError, match=r"rules_version=5.*upgrade venire"):
         log.advance_epoch()

@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import signal
-from unittest.mock import AsyncMock, MagicMock
+from unittest.mock import MagicMock
 
 import psutil
 import pytest
 
 from tests.log.harness import TIMEOUT_S, LogCluster, read_records
 from tests.support.waiting import wait_until_async
-from venire.log import messages, quota, writers
+from venire.log import messages, writers
 from venire.log.access import ClientAccess
 from venire.log.connections import CallConnection
 from venire.log.embedded.backend import EmbeddedBackend
@@ -19,14 +19,11 @@ from venire.log.embedded.store import LogStore
 from venire.log.etcd.backend import EtcdBackend
 from venire.log.etcd.channel import create_channel_context
 from venire.log.etcd.channel import messages as etcd_messages
-from venire.log.etcd.layout import WRITER_KEY_PREFIX
 from venire.log.etcd.local import LocalEtcd
 from venire.log.failover import MemberPool
 from venire.log.interface import LogError, LogUnavailableError
 from venire.log.messages import WriteId
-from venire.log.signer_reports import SignerReports
 from venire.log.transfer_timeouts import TransferTimeouts
-from venire.protocol.entries import ChangeTenants, encode_record
 from venire.runtime import cancel_tasks
 from venire.transport.messaging import PeerError
 
@@ -155,57 +152,6 @@ async def test_connection_to_etcd_is_replaced_after_its_last_stream_id(tmp_path)
                 assert status.header.member_id == expected.header.member_id
 
 
-def encode_tenants_change():
-    return encode_record(ChangeTenants(previous_hash=bytes(32), value=b"", signature=bytes(64)))
-
-
-@pytest.mark.parametrize("backend", ["etcd"], indirect=True)
-async def test_repeated_write_in_a_paused_etcd_is_not_applied_after_a_change_of_tenants(
-    backend, monkeypatch
-):
-    """Each attempt of the write meets another change, and etcd pauses during the fifth."""
-
-    async def send_after_a_change(request):
-        if all(compare.key != WRITER_KEY_PREFIX + b"late" for compare in request.compare):
-            return await send_request(request)
-        positions.append(await backend.write_records(None, [encode_tenants_change()]))
-        response = await send_request(request)
-        if len(positions) == 5:
-            raise TimeoutError
-        return response
-
-    send_request, positions = backend._etcd.send_request, []
-    with monkeypatch.context() as patch, contextlib.suppress(TimeoutError):
-        patch.setattr(backend._etcd, "send_request", send_after_a_change)
-        await backend.write_records(WriteId(b"late", 0), [b"late"])
-    assert await backend.read_end_position() == positions[-1] and len(positions) == 5
-
-
-@pytest.mark.parametrize("backend", ["etcd"], indirect=True)
-async def test_write_in_a_paused_etcd_is_not_applied_after_a_change_of_tenants(
-    backend, monkeypatch
-):
-    """A paused etcd reads the request from its socket later, although the call was cancelled."""
-
-    async def hold_request(request):
-        held_requests.append(request)
-        raise TimeoutError
-
-    held_requests = []
-    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
-        patch.setattr(backend._etcd, "send_request", hold_request)
-        await backend.write_records(WriteId(b"late", 0), [b"late"])
-    position = await backend.write_records(WriteId(b"operator", 0), [encode_tenants_change()])
-    await backend._etcd.send_request(held_requests[0])
-    assert await backend.read_end_position() == position
-
-    for _ in range(2):
-        await backend.write_records(WriteId(b"next", 0), [b"next"])
-    async with contextlib.aclosing(backend.subscribe(position)) as batches:
-        [record] = await anext(batches)
-    assert (record.data, record.position) == (b"next", await backend.read_end_position())
-
-
 async def test_append_on_a_new_connection_waits_for_the_clock_of_its_member():
     """Without a deadline, a write that is repeated over a slow link is applied however late."""
     connection = CallConnection(MagicMock(digest=b""), print, print, print, TransferTimeouts())
@@ -217,22 +163,6 @@ async def test_append_on_a_new_connection_waits_for_the_clock_of_its_member():
             connection.handle_message(messages.Heartbeat(0, b"", "", False, 1_000, transfer))
     [append] = sent_messages
     assert 1_000 < append.expiry_ms <= 1_001 + 1_000 * TIMEOUT_S
-
-
-async def test_changes_of_tenants_wait_beyond_their_rate(monkeypatch):
-    """Otherwise a hostile gateway could void every attempt of the other gateways' writes."""
-    clock, write = MagicMock(**{"monotonic.return_value": 100.0}), AsyncMock(return_value=1)
-    monkeypatch.setattr(quota, "time", clock)
-    config = MagicMock(backend="embedded", quota_size_bytes=1 << 30)
-    gateway_quota = quota.GatewayQuota(config, SignerReports(5), lambda: 0)
-    for _ in range(quota.TENANTS_CHANGE_BURST_COUNT):
-        await gateway_quota.admit_write([encode_tenants_change()], write)
-    change = asyncio.create_task(gateway_quota.admit_write([encode_tenants_change()], write))
-    await asyncio.sleep(0)
-    await gateway_quota.admit_write([b"record"], write)
-    assert not change.done() and write.call_count == quota.TENANTS_CHANGE_BURST_COUNT + 1
-    clock.monotonic.return_value += 1 / quota.TENANTS_CHANGES_PER_SECOND
-    await asyncio.wait_for(change, TIMEOUT_S)
 
 
 async def test_member_and_client_of_an_older_release_are_named_as_such():

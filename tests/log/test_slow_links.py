@@ -6,6 +6,7 @@ import time
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.log.harness import TIMEOUT_S, LogCluster, read_records, retry_until_available
 from tests.support.ports import allocate_address
@@ -15,7 +16,6 @@ from venire.log.connections import CallConnection
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, LogUnavailableError
 from venire.log.server import _compute_timeout_s
 from venire.log.transfer_timeouts import TransferTimeouts
-from venire.protocol.entries import ChangeTenants, encode_record
 from venire.transport.dialing import parse_address
 
 CHUNK_SIZE_BYTES = 16 * 1024
@@ -95,19 +95,6 @@ async def test_write_that_stalls_times_out_and_is_not_applied(network):
     assert await cluster.log.get_end_position() == 0
 
 
-async def test_change_of_tenants_ends_a_slow_write(network):
-    """Otherwise the write would store a text after `admin erase` has returned."""
-    cluster, link, log = network
-    append = asyncio.create_task(log.append(RECORD))
-    await wait_until_async(lambda: link.size_bytes > CHUNK_SIZE_BYTES * 2)
-    change = encode_record(ChangeTenants(previous_hash=bytes(32), value=b"", signature=bytes(64)))
-    await cluster.log.append(change)
-    with pytest.raises(LogUnavailableError):
-        await asyncio.wait_for(append, TIMEOUT_S)
-    await retry_until_available(log.get_end_position)  # It follows the write and its repetitions.
-    assert [record.data for record in await read_records(cluster.log)] == [change]
-
-
 async def test_client_leaves_a_slow_link_for_a_fast_one(network):
     cluster, link, _ = network
     log = cluster.open_client(
@@ -124,17 +111,17 @@ async def test_client_leaves_a_slow_link_for_a_fast_one(network):
     assert route_change.done()
 
 
-async def test_change_of_tenants_ends_the_extension_that_a_resent_write_carries():
-    timeouts, state = TransferTimeouts(), messages.TransferState(0, 1)
+async def test_resent_write_carries_its_extension():
+    timeouts, state = TransferTimeouts(), messages.TransferState(0, 0)
     connection = CallConnection(Mock(), Mock(), Mock(), Mock(), timeouts)
     connection.send_message, connection.has_heartbeat = Mock(), True
     now_s = connection._heartbeat_s = asyncio.get_running_loop().time()
     # By the member's clock, the original deadline has passed.
     connection.heartbeat = Mock(monotonic_ms=int(1000 * time.monotonic()) - 101_000, transfer=state)
     async with timeouts.limit_transfer(now_s + 100) as expiry:
-        timeouts.handle_states(state, messages.TransferState(1_000_000, 1))
+        timeouts.handle_states(state, messages.TransferState(1_000_000, 0))
         connection.send_request(messages.Append(1, messages.WriteId(bytes(16), 0), [b"a"]), expiry)
     (request,) = connection.send_message.call_args.args
     assert _compute_timeout_s(request, state) > 0
     with pytest.raises(TimeoutError):
-        _compute_timeout_s(request, messages.TransferState(0, 2))
+        _compute_timeout_s(replace(request, extension_ms=0), state)

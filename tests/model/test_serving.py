@@ -83,14 +83,13 @@ def test_pairs_spans_and_long_texts_verify_after_an_upgrade(start_cluster, tmp_p
         paths[name] = tmp_path / f"{name}.model"
         run_command(f"model import {source} --output {paths[name]}")
     with pytest.raises(VenireError, match="answer needs --rules-version 4"):
-        start_cluster(5, model_paths=[paths["answer"]])
+        start_cluster(5, model_paths=[paths["answer"]], rules_version=3)
     cluster = start_cluster(
-        5, gateway_count=1, signer_count=1, dishonest_share=0.2, strategy="forge"
+        5, gateway_count=1, signer_count=1, dishonest_share=0.2, strategy="forge", rules_version=3
     )
     options = f"--operator {cluster.layout.operator_directory} --config {cluster.config_path}"
-    run_command(f"admin policy upgrade {options}")
     run_command(f"admin model add {paths['answer']} {options}", expected_error="rules version 4")
-    run_command(f"admin policy upgrade --rules-version 4 {options}")
+    run_command(f"admin policy upgrade {options}")
     model_ids = {}
     for name, path in paths.items():
         directory = cluster.layout.model_directory

@@ -135,33 +135,7 @@ def test_gateway_binds_nothing_while_log_time_is_stale(cluster, clients, has_res
     assert clients.wait_for_service(timeout_s=10)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="before version 4, the settlement window is in log time, which an outage stops",
-)
-def test_settlement_is_invalid_a_minute_after_its_commit(cluster, clients, monkeypatch):
-    def delay_settlements(data):
-        if isinstance(decode_record(data)[0], Settle):
-            settlements.append(data)
-        else:
-            append_record(data)
-
-    settlements, append_record = [], cluster.log.append_record
-    monkeypatch.setattr(cluster.log, "append_record", delay_settlements)
-    clients.start_operation(cluster.machines["gateway-0"], "id", "text", deadline_ms=600_000)
-    cluster.loop.run_until(lambda: settlements, timeout_s=5)
-    replicas = cluster.list_machines("gateway", "signer")
-    crash_machines(replicas)
-    cluster.loop.run_for(60)
-    append_record(settlements[0])
-    position = cluster.log.get_end_position()
-    restart_machines(cluster, replicas)
-    cluster.loop.run_for(3)
-    assert not cluster.read_tables("gateway-0").entries[position].is_valid
-
-
-def test_certify_is_invalid_a_minute_after_its_commit(monkeypatch):
+def test_settlement_is_invalid_a_minute_after_its_commit(monkeypatch):
     """The simulated log gets the real member's check."""
 
     def delay_settlements(data):
@@ -176,7 +150,7 @@ def test_certify_is_invalid_a_minute_after_its_commit(monkeypatch):
     async def append_settlement():
         append_record(window.invalidate_if_late(settlements[0]))
 
-    with start_network(4) as (cluster, clients):
+    with start_network() as (cluster, clients):
         settlements, append_record = [], cluster.log.append_record
         window, member = (
             SettlementWindow(read_end_position),

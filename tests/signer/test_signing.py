@@ -47,7 +47,7 @@ def test_signer_with_an_empty_disk_signs_only_after_it_is_current(cluster, peer_
 
 
 def test_signer_stops_at_a_record_of_an_older_log_member_under_version_4():
-    with start_network(4) as (cluster, _):
+    with start_network() as (cluster, _):
         cluster.log.append_record(encode_record(Sync(bytes(32))))
         cluster.log.records[-1] = record = replace(cluster.log.records[-1], is_deferred=None)
         cluster.loop.run_for(1)
@@ -78,6 +78,9 @@ def test_power_loss_at_each_operation_never_yields_two_headers(cluster, clients)
             machine.process.remaining_operation_count = operation_count
         clients.start_operation(cluster.machines["gateway-0"], str(operation_count), "text")
         cluster.loop.run_for(0.3)
+        cluster.loop.run_until(
+            lambda: not any(item.process.is_alive for item in signers), timeout_s=1
+        )
         for machine in signers:
             assert not machine.process.is_alive
             machine.store = machine.store.copy(lost_write_count=len(machine.store.undo_batches))

@@ -24,7 +24,7 @@ _STEP_S = 0.5
 class Scenario:
     seed: int
     is_real: bool = False
-    rules_version: int = 2
+    rules_version: int = RULES_VERSION
     # If so, the policy changes to version 4 this long into the load.
     upgrade_delay_s: float | None = None
     node_count: int = 10

@@ -14,6 +14,7 @@ from venire.feed.calls import Answer
 from venire.gateway.admission.unappended import UnappendedRequests
 from venire.gateway.executor.executor import Executor
 from venire.gateway.executor.failure_detector import FailureDetector, NodeState
+from venire.ledger.keys import KeyOverlay
 from venire.ledger.ledger import Ledger
 from venire.ledger.requests import RequestRegistry
 from venire.ledger.store import Table
@@ -52,6 +53,15 @@ def test_p1_detects_a_reversed_merkle_path(wrap_method):
 
 def test_p2_detects_a_ledger_that_binds_a_finished_key_again(wrap_method):
     wrap_method(Table, "get_many", lambda original, table, keys: [None] * len(keys))
+    assert_detected("P2", "several outcomes", "disturb_log", rules_version=2)
+
+
+def test_p2_detects_a_key_set_that_binds_a_finished_key_again(wrap_method):
+    def bind_all_keys(original, overlay, batch, *arguments):
+        original(overlay, batch, *arguments)
+        return 2 ** len(batch.prefixes) - 1
+
+    wrap_method(KeyOverlay, "insert_keys", bind_all_keys)
     assert_detected("P2", "several outcomes", "disturb_log")
 
 

@@ -31,9 +31,10 @@ from venire.node.execution import run_task, sign_result
 from venire.protocol.certificate import Reply
 from venire.protocol.entries import Evict
 from venire.protocol.header import SignedHeader
-from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
+from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_BATCH_SIZE, SEGMENT_COUNT
 from venire.protocol.requests import compute_input_commitment, compute_request_key
 from venire.protocol.verifier import Verifier
+from venire.runtime import split_chunks
 
 TENANT_ID = bytes(range(16))
 _TIMER_INTERVAL_MS = 5
@@ -134,14 +135,9 @@ class InMemoryNetwork:
         )
 
     def bind_requests(self, requests):
-        assert self.log.append_entry(
-            *build_accept(
-                requests,
-                self.keyring,
-                gateway="gateway-0",
-                rules_version=self.ledger.header.rules_version,
-            )
-        )
+        options = {"gateway": "gateway-0", "rules_version": self.ledger.header.rules_version}
+        for chunk in split_chunks(requests, MAX_BATCH_SIZE):
+            assert self.log.append_entry(*build_accept(chunk, self.keyring, **options))
 
     def submit(self, text, request_id=None, *, is_scheduled=True, **options):
         """Bind a request without running anything, and return its ID."""

@@ -4,7 +4,6 @@ import asyncio
 from pathlib import Path
 
 from venire.archive.erasure.eraser import Eraser
-from venire.archive.erasure.unbound_keys import UnboundKeyFinder
 from venire.archive.feed_connection import FeedParts
 from venire.archive.feed_server import FeedServer
 from venire.archive.follower import Follower
@@ -20,9 +19,8 @@ from venire.feed import calls
 from venire.feed.errors import ForbiddenError
 from venire.feed.records import SharedRecords
 from venire.feed.tenant_directory import TenantDirectory
+from venire.feed.upgrades import has_voids
 from venire.replica.config import ReplicaConfig
-from venire.replica.messages import ErasedUsage, FindUnboundKeys, ListErasedUsage, UnboundKeys
-from venire.replica.peers import InboundPeer
 from venire.replica.pools import VerifierPools
 from venire.runtime import BackgroundTasks, run_until_first
 from venire.tenancy.secret_file import SecretFile
@@ -40,7 +38,7 @@ class Archive:
         self._secret_file = SecretFile(config.secret_path, config.tls.key_path)
         keyring = self._secret_file.keyring
         self._tasks = BackgroundTasks()
-        follower = self.follower = Follower(config, pools, self._handle_gateway_query)
+        follower = self.follower = Follower(config, pools)
         self._secret_file.apply_policy(follower.get_epoch().policy)
         self._tenant_directory = TenantDirectory(
             follower,
@@ -53,21 +51,16 @@ class Archive:
         reader = AnswerReader(follower.ledger, keyring)
         self._reads = LedgerReads(follower, reader, self._tasks)
         self._read_queue = ReadQueue(self._reads)
-        self._eraser = Eraser(follower, keyring)
         self._usage = UsageMeter(follower, keyring)
+        self._eraser = Eraser(follower, keyring, self._usage)
         self._takeover = Takeover(config.name, follower.ledger, reader)
         parts = FeedParts(
             follower, RoundIndex(follower), self._takeover, self._reads, self._handle_call
         )
         self._local = LocalFeedConnection(parts)
         self._feed = FeedServer(parts, self._local, self._get_erased_round)
-        self._key_finder = UnboundKeyFinder(follower, self._feed)
         self._operations = LedgerOperations(
-            follower,
-            self._eraser,
-            self._usage,
-            self._tenant_directory,
-            may_be_held=self._key_finder.may_be_held,
+            follower, self._eraser, self._usage, self._tenant_directory
         )
 
     async def run(self, transport: asyncio.BaseTransport) -> None:
@@ -100,7 +93,6 @@ class Archive:
             self._eraser.erase_expired_requests(self._tenant_directory),
             self._feed.run(),
             self._local.membership.run(),
-            self._key_finder.run(),
             self._usage.run(),
         )
 
@@ -116,6 +108,8 @@ class Archive:
 
     def _get_erased_round(self) -> int | None:
         """Without a lease, an archive cannot erase, so the operator does not wait for it."""
+        if not has_voids(self.follower.signed_header):
+            return 0  # An erasure cannot complete, because it would omit the unbound requests.
         can_erase = self.follower.lease.is_valid() and not self.follower.is_backfilling()
         return self._eraser.erased_round if can_erase else None
 
@@ -135,15 +129,3 @@ class Archive:
         return await self._operations.perform_operation(
             operation, is_authenticated=is_authenticated
         )
-
-    def _handle_gateway_query(
-        self, peer: InboundPeer, query: FindUnboundKeys | ListErasedUsage
-    ) -> None:
-        if isinstance(query, ListErasedUsage):
-            peer.send_message(ErasedUsage(self._usage.list_erased_rows()))
-        else:
-            self._tasks.start(self._forward_query(peer, query))
-
-    async def _forward_query(self, peer: InboundPeer, query: FindUnboundKeys) -> None:
-        """A gateway that does not answer may hold any key."""
-        peer.send_message(await self._local.send_query(query) or UnboundKeys(query.request_keys))

@@ -1,7 +1,5 @@
 """An archive's end of the connection to one gateway, which is its own or another."""
 
-import asyncio
-from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import filterfalse
 from typing import Any, Final, NamedTuple
@@ -26,8 +24,6 @@ from venire.protocol.entries import (
 )
 from venire.protocol.epochs import Epoch, list_required_epochs
 from venire.protocol.header import Header, SignedHeader
-from venire.replica.messages import FindUnboundKeys, UnboundKeys
-from venire.replica.peers import RECONNECT_TIMEOUT_S
 from venire.transport.batching import BatchSender
 from venire.transport.messaging import MessageConnection
 
@@ -54,9 +50,6 @@ class FeedConnection(MessageConnection[Any]):
         self.name = name
         self.status: feed.LightHeartbeat | None = None  # The latest one.
         self.silent_interval_count = 0
-        self._responses: deque[asyncio.Future[UnboundKeys]] = (
-            deque()
-        )  # In the order of the queries.
         self._sender = BatchSender(self)
         # The latest round that the subscriber has, or None without a subscription.
         self._round: int | None = None
@@ -80,22 +73,11 @@ class FeedConnection(MessageConnection[Any]):
             keys = self._list_bound_keys(message.request_keys)
             self._send_or_abort(feed.BoundKeys(message.lookup_id, keys))
             self._watch_keys(filterfalse(set(keys).__contains__, message.request_keys))
-        elif isinstance(message, UnboundKeys):
-            if self._responses:
-                self._responses.popleft().set_result(message)
         elif isinstance(message, feed.Subscribe):
             self._subscribe_gateway(message.after_round)
         else:
             parts.takeover.abandon_accepts(self.name, message.abandoned_positions)
             self._handle_heartbeat(message)
-
-    async def send_query(self, query: FindUnboundKeys) -> UnboundKeys | None:
-        """Return None unless the gateway answers in time."""
-        if not (self.status and self.is_live() and self.send_message(query)):
-            return None
-        self._responses.append(response := self._loop.create_future())
-        await asyncio.wait([response], timeout=RECONNECT_TIMEOUT_S)
-        return response.result() if response.done() else None
 
     def send_heartbeat(self, heartbeat: feed.LedgerHeartbeat) -> None:
         self.send_message(heartbeat)
@@ -259,11 +241,6 @@ class PeerFeedConnection(FeedConnection):
 
     def handle_close(self) -> None:
         self._follower.light_statuses.pop(self.name, None)
-
-    async def send_query(self, query: FindUnboundKeys) -> UnboundKeys | None:
-        if (response := await super().send_query(query)) is None:
-            self.abort()  # That bounds the unanswered queries.
-        return response
 
     def send_heartbeat(self, heartbeat: feed.LedgerHeartbeat) -> None:
         super().send_heartbeat(heartbeat)

@@ -7,7 +7,7 @@ import secrets
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import suppress
-from typing import Final, TypeAlias
+from typing import Final
 
 from msgspec.structs import replace
 
@@ -41,8 +41,6 @@ from venire.protocol.policy import Policy
 from venire.replica.checkpoints import backfill
 from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.messages import (
-    FindUnboundKeys,
-    ListErasedUsage,
     OpenFeed,
     Proposal,
     Query,
@@ -69,18 +67,10 @@ _MAX_BARRIER_GAP_S: Final = 0.1
 # this long, and a request that was bound then would look older than it is.
 _LOG_TIME_TIMEOUT_S: Final = 5.0
 
-_QueryHandler: TypeAlias = Callable[[InboundPeer, FindUnboundKeys | ListErasedUsage], None]
-
 
 class Follower(Replica):
-    def __init__(
-        self,
-        config: ReplicaConfig,
-        pools: VerifierPools,
-        handle_gateway_query: _QueryHandler | None = None,
-    ) -> None:
+    def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
         super().__init__(config, pools)
-        self._handle_gateway_query = handle_gateway_query
         # As its own gateway last reported them.
         self.is_serving = False
         self.api_port = self.gateway_round = 0
@@ -108,7 +98,6 @@ class Follower(Replica):
             super().get_status(),
             is_serving=self.is_serving,
             api_port=self.api_port,
-            supports_queries=True,
             gateway_round=self.gateway_round,
         )
 
@@ -238,7 +227,11 @@ class Follower(Replica):
         return (
             signer_errors
             | find_gateway_errors(self.get_epoch().policy, serving_reports)
-            | {name: OLD_PEER_DETAIL for name, report in reports if not report.supports_queries}
+            | {
+                name: OLD_PEER_DETAIL
+                for name, report in reports
+                if report.rules_version < 4 and not report.supports_queries
+            }
         )
 
     def get_outcome_counts(self) -> OutcomeCounts | None:
@@ -388,12 +381,6 @@ class Follower(Replica):
             peer.abort()
         elif isinstance(query, OpenFeed):
             self.feed_peers.put_nowait(peer)
-        elif (
-            isinstance(query, FindUnboundKeys | ListErasedUsage)
-            and peer.role == "gateway"
-            and self._handle_gateway_query
-        ):
-            self._handle_gateway_query(peer, query)
         else:
             super()._handle_query(peer, query)
 

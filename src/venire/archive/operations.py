@@ -1,13 +1,11 @@
 """Performs the operations that need the ledger, within a share of the loop."""
 
-from collections.abc import Awaitable, Callable
 from typing import Final
 
 import msgspec
 from prometheus_client import CollectorRegistry, generate_latest
 
 from venire.archive.erasure.eraser import Eraser
-from venire.archive.erasure.tombstones import is_tombstone
 from venire.archive.follower import Follower
 from venire.archive.operator_entries import apply_operator_entry, check_operator_signature
 from venire.archive.reads.public_log import PublicLog, find_round
@@ -17,9 +15,10 @@ from venire.feed import calls as messages
 from venire.feed.errors import ConflictError, ForbiddenError, UnavailableError
 from venire.feed.read_limits import ReadLimits
 from venire.feed.tenant_directory import TenantDirectory
-from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
+from venire.feed.upgrades import NO_VOIDS_DETAIL, OLD_RULES_DETAIL, has_old_rules, has_voids
 from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
-from venire.protocol.limits import MAX_RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
+from venire.protocol.entries import ChangePolicy
+from venire.protocol.limits import SECURITY_BITS, SEGMENT_COUNT
 from venire.replica.metrics import register_replica_metrics
 from venire.transport.tls import TlsError
 
@@ -33,15 +32,12 @@ class LedgerOperations:
         eraser: Eraser,
         usage: UsageMeter,
         tenant_directory: TenantDirectory,
-        *,
-        may_be_held: Callable[[bytes], Awaitable[bool]],
     ) -> None:
         self._follower = follower
         self._eraser = eraser
         self._usage = usage
         self._tenant_directory = tenant_directory
-        self._may_be_held = may_be_held
-        self._tombstone_limits = ReadLimits(tenant_directory)
+        self._void_limits = ReadLimits(tenant_directory)
         self._registry = CollectorRegistry()
         register_replica_metrics(follower, self._registry, process_namespace="venire_archive")
         self._usage_budget = CpuBudget()
@@ -74,7 +70,6 @@ class LedgerOperations:
                 self._follower.require_history()
                 self._require_later_rules()
                 await self._usage.wait_for_scan()
-                await self._usage.recover_erased_rows()
                 async with self._usage_budget.acquire_slice(is_busy=True):
                     tenants = self._tenant_directory.tenants
                     return self._usage.build_report(
@@ -83,7 +78,6 @@ class LedgerOperations:
             case messages.ListUsageWrites():
                 self._follower.require_history()
                 self._require_later_rules()
-                await self._usage.recover_erased_rows()
                 async with cpu_slice:
                     return msgspec.msgpack.encode(self._usage.list_writes(operation.gateway))
             case messages.EraseRequest():
@@ -99,6 +93,8 @@ class LedgerOperations:
             case messages.ApplyEntry():
                 async with cpu_slice:
                     check_operator_signature(self._follower.ledger, operation.entry)
+                    if isinstance(operation.entry, ChangePolicy):
+                        self._check_pruning(operation.entry.policy.pruned_round)
                 return await apply_operator_entry(self._follower, operation.entry)
 
     def _require_later_rules(self) -> None:
@@ -108,6 +104,14 @@ class LedgerOperations:
                 raise UnavailableError("the gateway is catching up")
             raise ConflictError(OLD_RULES_DETAIL)
 
+    def _check_pruning(self, pruned_round: int) -> None:
+        ledger = self._follower.ledger
+        if (
+            ledger.membership.get_latest_policy().pruned_round < pruned_round <= ledger.header.round
+            and (row := ledger.tables.rounds.get(pruned_round))
+        ):
+            self._usage.require_prunable_payloads(row.header.log_position)
+
     async def _erase_request(self, operation: messages.EraseRequest) -> bytes:
         await self._follower.wait_for_barrier()
         self._require_later_rules()
@@ -116,15 +120,11 @@ class LedgerOperations:
             return b"bound" if operation.keeps_bound_request else b""
         self._follower.require_history(get_state(operation.request_key))
         if get_state(operation.request_key) is None:
-            has_voids = self._follower.signed_header.rules_version >= 4
-            if has_voids or await self._may_be_held(operation.request_key):
-                # Each void or tombstone enlarges the ledger.
-                self._tombstone_limits.take_token(operation.tenant_id)
-                await self._eraser.cover_unbound_key(operation.request_key)
-            else:  # A gateway may have bound it just before the query.
-                await self._follower.wait_for_barrier()
-        state = get_state(operation.request_key)
-        if operation.keeps_bound_request and state is not None and not is_tombstone(state):
+            if not has_voids(self._follower.signed_header):
+                raise UnavailableError(NO_VOIDS_DETAIL)
+            self._void_limits.take_token(operation.tenant_id)  # Each void enlarges the ledger.
+            await self._eraser.void_key(operation.request_key)
+        if operation.keeps_bound_request and get_state(operation.request_key) is not None:
             return b"bound"
         await self._eraser.erase_request(operation.request_key)
         return b""
@@ -133,10 +133,9 @@ class LedgerOperations:
         follower = self._follower
         ledger, header = follower.ledger, follower.signed_header
         membership, counters = ledger.membership, ledger.counters
-        versions = {
-            name: status.rules_version
-            for name, (_, status) in follower.peers.get_live_peers().items()
-        }
+        statuses = {name: status for name, (_, status) in follower.peers.get_live_peers().items()}
+        statuses[follower.name] = follower.get_status()
+        versions = {name: status.rules_version for name, status in statuses.items()}
         versions |= {name: status.rules_version for name, status in follower.light_statuses.items()}
         capture_probability = counters.commit_count * SEGMENT_COUNT / 2**SECURITY_BITS
         pending_counts = ledger.requests.count_pending_by_model()
@@ -160,7 +159,12 @@ class LedgerOperations:
             refused_count=counters.refused_count,
             commit_count=counters.commit_count,
             risk_budget_share=capture_probability / _YEARLY_RISK_BUDGET,
-            replica_rules_versions=versions | {follower.name: MAX_RULES_VERSION},
+            replica_rules_versions=versions,
+            key_set_fill_percents={
+                name: 100 * status.key_position // max(header.log_position, 1)
+                for name, status in statuses.items()
+                if not status.has_filled_keys
+            },
         )
 
     def _find_prunable_round(self) -> int:

@@ -1,23 +1,13 @@
 """Appends entries that the operator has signed."""
 
-import asyncio
-from contextlib import suppress
-from typing import Final
-
 from venire.archive.follower import Follower
 from venire.feed.errors import ConflictError, ForbiddenError, UnavailableError
-from venire.feed.upgrades import UNFILLED_KEY_SETS_DETAIL
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import TENANTS_RECORD_KEY
 from venire.ledger.validation import find_policy_error, list_signature_checks
 from venire.protocol.api import AppliedEntry
 from venire.protocol.authorization import verify_entry_signatures
 from venire.protocol.entries import ChangePolicy, ChangeTenants, Issue, OperatorEntry, Revoke
-from venire.protocol.policy import Policy
-from venire.replica.keys.key_set import KEY_SET_RULES_VERSION
-
-# Enough to start the workers, and to fill them with a short history.
-_KEY_SET_TIMEOUT_S: Final = 2.0
 
 
 def check_operator_signature(ledger: Ledger, entry: OperatorEntry) -> None:
@@ -38,8 +28,6 @@ async def apply_operator_entry(follower: Follower, entry: OperatorEntry) -> Appl
         if list_signature_checks(ledger, entry) is not None:
             if isinstance(entry, Issue) and (error := ledger.membership.find_reissue_error(entry)):
                 raise ConflictError(error)
-            if isinstance(entry, ChangePolicy):
-                await _prepare_key_sets(follower, entry.policy)
             await follower.append_entry(entry)
             await follower.wait_for_barrier()
     if isinstance(entry, ChangeTenants):
@@ -56,30 +44,6 @@ async def apply_operator_entry(follower: Follower, entry: OperatorEntry) -> Appl
     ):
         raise ConflictError(error)
     raise UnavailableError("the log did not confirm the entry; submit it again")
-
-
-async def _prepare_key_sets(follower: Follower, policy: Policy) -> None:
-    """Refuse to start version 4 while a replica would have to stop and fill its key set."""
-    if not follower.ledger.header.rules_version < KEY_SET_RULES_VERSION <= policy.rules_version:
-        return
-
-    def list_unfilled_positions() -> dict[str, int]:
-        statuses = {name: status for name, (_, status) in follower.peers.get_live_peers().items()}
-        statuses[follower.name] = follower.get_status()
-        return {
-            name: status.key_position or 0
-            for name, status in sorted(statuses.items())
-            if not status.has_filled_keys
-        }
-
-    follower.key_set.activate()
-    with suppress(TimeoutError):
-        async with asyncio.timeout(_KEY_SET_TIMEOUT_S):
-            await follower.wait_until(lambda: not list_unfilled_positions())
-    if positions := list_unfilled_positions():
-        end_position = follower.ledger.position
-        shares = (f"{name} {position / end_position:.0%}" for name, position in positions.items())
-        raise ConflictError(f"{UNFILLED_KEY_SETS_DETAIL}: {', '.join(shares)}")
 
 
 def _is_superseded(ledger: Ledger, entry: OperatorEntry) -> bool:

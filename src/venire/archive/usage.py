@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from copy import deepcopy
 from typing import Final
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from venire.archive.follower import Follower
 from venire.archive.usage_counter import EntryUsage, Totals, UnpublishedUsage, add_totals
+from venire.feed.errors import UnavailableError
 from venire.feed.interface import RoundUpdate
 from venire.feed.records import (
     WITNESS_SEPARATOR,
@@ -19,12 +20,14 @@ from venire.feed.records import (
     UsageWrite,
     derive_usage_key,
 )
+from venire.feed.upgrades import UNPUBLISHED_USAGE_DETAIL
 from venire.protocol.api import MonthlyUsage, UsageReport
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import Tenant
 
 # The scan of a whole history can take hours, and most of its entries are already published.
 _SCAN_TIMEOUT_S: Final = 5.0
+_PUBLICATION_TIMEOUT_S: Final = 15.0
 # The log keeps every version of a record, so each holds only a part of the tenants.
 _SHARD_COUNT: Final = 16
 
@@ -49,15 +52,35 @@ class UsageMeter:
         await self._unpublished.run()
 
     async def wait_for_scan(self) -> None:
+        """Raise UnavailableError if a report could still omit unpublished usage."""
+        if not await self._wait_while(self._unpublished.is_scan_pending, _SCAN_TIMEOUT_S):
+            raise UnavailableError("the gateway is still counting the usage of its catch-up")
+
+    def require_erasable_payloads(self, positions: Iterable[int]) -> None:
+        """Raise UnavailableError if an erasure at one of `positions` could lose a count.
+
+        An `Accept` has its billing data in its payload, which a catch-up omits once it is erased.
+        """
+        if any(map(self._unpublished.needs_payload, positions)):
+            raise UnavailableError(UNPUBLISHED_USAGE_DETAIL)
+
+    def require_prunable_payloads(self, last_position: int) -> None:
+        positions = (position for position in self._unpublished.rows if position <= last_position)
+        self.require_erasable_payloads(positions)
+
+    async def wait_for_erasable_payloads(self, positions: Iterable[int]) -> None:
+        """Like `require_erasable_payloads`, after a wait for the gateways' next publications."""
+        needs_payload = self._unpublished.needs_payload
+        positions = list(filter(needs_payload, positions))
+        await self._wait_while(lambda: any(map(needs_payload, positions)), _PUBLICATION_TIMEOUT_S)
+        self.require_erasable_payloads(positions)
+
+    async def _wait_while(self, predicate: Callable[[], bool], timeout_s: float) -> bool:
+        """Return whether `predicate` has become false."""
         with suppress(TimeoutError):
-            async with asyncio.timeout(_SCAN_TIMEOUT_S):
-                await self._follower.wait_until(lambda: not self._unpublished.is_scan_pending())
-
-    def list_erased_rows(self) -> list[bytes]:
-        return self._unpublished.list_erased_rows()
-
-    async def recover_erased_rows(self) -> None:
-        await self._unpublished.recover_erased_rows()
+            async with asyncio.timeout(timeout_s):
+                await self._follower.wait_until(lambda: not predicate())
+        return not predicate()
 
     def build_report(self, tenants: Sequence[Tenant]) -> UsageReport:
         self._unpublished.scan_entries()
@@ -101,7 +124,7 @@ class UsageMeter:
 
     def list_writes(self, gateway: str) -> list[UsageWrite]:
         """Return the new values of the records of `gateway`."""
-        if not (self._unpublished.scan_entries() and self._unpublished.is_recovered()):
+        if not self._unpublished.scan_entries():
             return []
         writes: dict[tuple[str, int], UsageWrite] = {}
         for position, row in self._unpublished.rows.items():

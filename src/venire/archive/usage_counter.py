@@ -1,7 +1,6 @@
 """Derives usage from the `Accept` entries in the ledger."""
 
 import asyncio
-import math
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
@@ -12,15 +11,11 @@ import msgspec
 from venire.archive.follower import Follower
 from venire.cpu_budget import CpuBudget
 from venire.feed.interface import RoundUpdate
-from venire.feed.records import WITNESS_SEPARATOR, UsageRecord
 from venire.feed.upgrades import has_old_rules
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import USAGE_CURSOR
 from venire.protocol.entries import Accept, Bind, LoggedEntry
 from venire.protocol.payloads import iterate_indices
-from venire.protocol.requests import TENANT_ID_SIZE_BYTES
-from venire.replica.messages import MAX_USAGE_ROW_COUNT, ErasedUsage, ListErasedUsage
-from venire.replica.peers import RECONNECT_TIMEOUT_S
 from venire.tenancy.keyring import Keyring, UnreadablePayloadError
 
 Key = TypeVar("Key")
@@ -29,15 +24,13 @@ Totals: TypeAlias = dict[Key, tuple[int, int]]
 
 _SCAN_INTERVAL_S: Final = 1.0
 _ROWS_PER_STEP: Final = 64
-# How long a missing gateway suspends the publications after a catch-up. Rows accumulate meanwhile.
-_RECOVERY_TIMEOUT_S: Final = 30.0
 
 
 class EntryUsage(NamedTuple):
     gateway: str
     month: str
     totals: Totals[bytes]  # By tenant ID.
-    witness: str = ""  # The gateways that counted it and passed it on, if the payload was missing.
+    witness: str = ""  # In a row that 0.4.0 stored: the gateways that counted it and passed it on.
 
 
 def add_totals(totals: Totals[Key], addends: Totals[Key]) -> None:
@@ -77,7 +70,7 @@ def count_bindings(ledger: Ledger, keyring: Keyring, logged: LoggedEntry) -> Ent
 class UnpublishedUsage:
     """The usage of each `Accept` of any gateway, until that gateway has published it.
 
-    It is stored, because an erasure can delete the payload before then.
+    It is stored, so that a restart need not scan the history for it.
     """
 
     def __init__(
@@ -92,13 +85,7 @@ class UnpublishedUsage:
         self._header = self._ledger.header  # Of the latest round that was handled.
         self.rows: dict[int, EntryUsage] = {}  # By log position.
         self._unstored_positions: set[int] = set()
-        # Rise with each catch-up, and once the peers were asked for what it may have omitted.
-        self._catch_up_count, self._recovered_count = 1, 0
         self._catch_up_position = self._header.log_position
-        # The round that a peer must have for its answer to be complete, and the peers that had it.
-        self._catch_up_round = self._header.round
-        self._answered_names: set[str] = set()
-        self._recovery_end_s = math.inf
         for key, data in self._ledger.tables.unpublished_usage.scan():
             with suppress(UnreadablePayloadError):
                 row = msgspec.msgpack.decode(keyring.decrypt_record(data), type=EntryUsage)
@@ -107,12 +94,8 @@ class UnpublishedUsage:
     def handle_round(self, update: RoundUpdate) -> None:
         """Count a round's entries before a later round can erase them."""
         previous, self._header = self._header, update.completed.header
-        # A gateway that stays current also fetches rounds, whose erased payloads are omitted.
-        if not (update.is_single_round and self._follower.is_current()) or any(
-            map(self._is_payload_missing, update.completed.entries)
-        ):
+        if not (update.is_single_round and self._follower.is_current()):
             self._catch_up_position = self._header.log_position
-            self._invalidate_answers()
         if not update.is_single_round or has_old_rules(update.epoch.policy):
             return
         for logged in update.completed.entries:
@@ -129,9 +112,6 @@ class UnpublishedUsage:
         tables, end_position = self._ledger.tables, self._ledger.header.log_position
         # The payloads of a catch-up may have gaps until the gateway is current.
         if self.position < end_position and self._follower.is_current():
-            if self.is_scan_pending():  # An erasure since the latest query may precede the scan.
-                self._invalidate_answers()
-                self._recovery_end_s = math.inf
             # A `Bind` counts without its payload, which may be gone.
             table = tables.entries if self._ledger.header.rules_version >= 4 else tables.payloads
             rows = table.scan_encoded(range(self.position + 1, end_position + 1))
@@ -144,14 +124,21 @@ class UnpublishedUsage:
 
     def is_scan_pending(self) -> bool:
         """Return whether `scan_entries` has entries of a catch-up to count."""
-        return self.position < self._catch_up_position and self._follower.is_current()
+        return self.position < self._catch_up_position
 
-    def _invalidate_answers(self) -> None:
-        self._catch_up_count += 1
-        self._catch_up_round, self._answered_names = self._ledger.header.round, set()
-
-    def is_recovered(self) -> bool:
-        return self._recovered_count == self._catch_up_count
+    def needs_payload(self, position: int) -> bool:
+        """Return whether only the payload at `position` records usage that is unpublished."""
+        if position <= self.position and position not in self.rows:
+            return False
+        logged = self._ledger.tables.entries.get(position)
+        if logged is None or isinstance(logged.entry, Bind):
+            return False
+        row = self.rows.get(position) or count_bindings(self._ledger, self._keyring, logged)
+        return (
+            row is not None
+            and self._follower.get_epoch().policy.has_gateway(row.gateway)
+            and not self._is_published(position, row)
+        )
 
     async def run(self) -> None:
         budget, ledger = CpuBudget(), self._ledger
@@ -165,101 +152,11 @@ class UnpublishedUsage:
                 async with budget.acquire_slice(is_busy=bool(ledger.requests.pending)):
                     if self.scan_entries():
                         break
-            await self.recover_erased_rows()
             for position in [key for key, row in self.rows.items() if self._is_published(key, row)]:
                 del self.rows[position], ledger.tables.unpublished_usage[position]
                 self._unstored_positions.discard(position)
             self._store_rows()
             ledger.tables.cursors[USAGE_CURSOR] = self.position
-
-    def _is_payload_missing(self, logged: LoggedEntry) -> bool:
-        """An `Accept` that has bound no request loses its payload at once, and has no usage."""
-        entry, position = logged.entry, logged.position
-        return (
-            logged.is_valid
-            and isinstance(entry, Accept)
-            and not isinstance(entry, Bind)
-            and not self._ledger.tables.payloads.get(position)
-            and any(
-                state is not None and state.accept_position == position
-                for state in map(self._ledger.requests.get_state, entry.request_keys)
-            )
-        )
-
-    def list_erased_rows(self) -> list[bytes]:
-        pruned_position, erasures = self._ledger.get_pruned_position(), self._ledger.erasures
-        records = (
-            msgspec.msgpack.encode(
-                UsageRecord(row.month, {}, position, {row.witness: row.totals})
-                if row.witness
-                else UsageRecord(row.month, row.totals, position)
-            )
-            for position, row in self.rows.items()
-            if position <= pruned_position or erasures.get_dropped_mask(position)
-        )
-        return list(islice(records, MAX_USAGE_ROW_COUNT))
-
-    async def recover_erased_rows(self) -> None:
-        """A catch-up omits erased payloads, but the other gateways may have counted them."""
-        follower, now_s = self._follower, asyncio.get_running_loop().time()
-        if self.is_recovered() or not follower.is_current():
-            self._recovery_end_s = math.inf
-            return
-        self._recovery_end_s = min(self._recovery_end_s, now_s + _RECOVERY_TIMEOUT_S)
-        catch_up_count, answered_names = self._catch_up_count, self._answered_names
-        specs = follower.get_epoch().policy.list_ledger_gateways()
-        names = [spec.name for spec in specs if spec.name != follower.name]
-        for name in names:
-            if name not in answered_names and await self._query_gateway(name):
-                answered_names.add(name)
-        if answered_names.issuperset(names) or now_s >= self._recovery_end_s:
-            self._recovered_count = max(self._recovered_count, catch_up_count)
-            self._recovery_end_s = math.inf
-
-    async def _query_gateway(self, name: str) -> bool:
-        """Return whether gateway `name` has no further rows for the latest catch-up."""
-        if (live_peer := self._follower.peers.get_live_peers().get(name)) is None:
-            return False
-        peer, status = live_peer
-        response = await peer.send_query(ListErasedUsage(), timeout_s=RECONNECT_TIMEOUT_S)
-        if not isinstance(response, ErasedUsage):
-            return False
-        for data in response.rows:
-            with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
-                self._add_peer_record(name, msgspec.msgpack.decode(data, type=UsageRecord))
-        return status.signed_round >= self._catch_up_round
-
-    def _add_peer_record(self, name: str, record: UsageRecord) -> None:
-        """A count that gateway `name` only passes on is kept under its name too."""
-        if not record.witnessed_totals:
-            self._add_witnessed_row(name, record)
-        policy = self._follower.get_epoch().policy
-        for witness, totals in record.witnessed_totals.items():
-            names = dict.fromkeys([*witness.split(WITNESS_SEPARATOR), name])
-            if all(map(policy.has_gateway, names)):
-                self._add_witnessed_row(
-                    WITNESS_SEPARATOR.join(names),
-                    UsageRecord(record.month, totals, record.position),
-                )
-
-    def _add_witnessed_row(self, witness: str, record: UsageRecord) -> None:
-        tables, position = self._ledger.tables, record.position
-        logged = tables.entries.get(position)
-        if (
-            logged
-            and logged.is_valid
-            and isinstance(logged.entry, Accept)
-            and not isinstance(logged.entry, Bind)
-            and logged.entry.items_hash  # A stored row may sum the entries of rules version 1.
-            and position not in self.rows
-            and tables.payloads.get(position) is None
-            and all(len(tenant_id) == TENANT_ID_SIZE_BYTES for tenant_id in record.totals)
-            and sum(count for count, _ in record.totals.values()) <= len(logged.entry.request_keys)
-        ):
-            row = EntryUsage(logged.entry.gateway, record.month, record.totals, witness)
-            if not self._is_published(position, row):
-                self.rows[position] = row
-                self._unstored_positions.add(position)
 
     def _count_entry(self, logged: LoggedEntry) -> None:
         position = logged.position

@@ -7,7 +7,6 @@ from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.settings import MAX_LOCAL_GATEWAY_COUNT
 from venire.protocol.limits import (
     MAX_CACHE_COUNT,
-    MAX_RULES_VERSION,
     MAX_SIGNER_COUNT,
     RULES_VERSION,
 )
@@ -33,12 +32,9 @@ add_model_option = click.option(
     multiple=True,
     help="A model to serve, named after its file. Repeatable; the first one is the default.",
 )
+# For tests and comparisons, which need a network that has yet to upgrade.
 add_rules_version_option = click.option(
-    "--rules-version",
-    type=click.IntRange(RULES_VERSION, MAX_RULES_VERSION),
-    default=RULES_VERSION,
-    help="Version 4 admits models with windows, spans or scores. Its format is not final, so use "
-    "it only for a network that you can discard.",
+    "--rules-version", type=click.IntRange(3, RULES_VERSION), default=RULES_VERSION, hidden=True
 )
 add_span_option = click.option(
     "--span",

@@ -154,7 +154,7 @@ def create_model(
     "has_windows",
     is_flag=True,
     help="Let a classifier or an embedding read long texts, pairs and `truncate`, as the other "
-    "kinds always do. The network needs rules version 4, so this is not the default.",
+    "kinds always do. A network of an earlier release must first upgrade its rules.",
 )
 def import_model(
     source: str,
@@ -210,8 +210,7 @@ def _describe_model(manifest: ModelManifest) -> str:
         "ranking": "scores for ranking",
     }.get(profile.output_kind, f"{profile.output_count} labels")
     length = f"{'windows of' if manifest.has_windows else 'at most'} {profile.max_token_count}"
-    rules = "; a network needs rules version 4" if manifest.has_windows else ""
-    return f"{output}, {length} tokens, {profile.weights_size_bytes / 1e6:.1f} MB{rules}"
+    return f"{output}, {length} tokens, {profile.weights_size_bytes / 1e6:.1f} MB"
 
 
 def _format_agreement(manifest: ModelManifest, agreements: list[float]) -> str:

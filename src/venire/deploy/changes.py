@@ -26,7 +26,7 @@ from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.deploy.rotation import rotate_gateway_secret
 from venire.deploy.tenants import TenantAdministrator
-from venire.feed.upgrades import OLD_RULES_DETAIL, UNFILLED_KEY_SETS_DETAIL, has_old_rules
+from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.files import sync_directory, write_file_atomically
 from venire.model.committee_span import get_default_span
 from venire.protocol import ed25519
@@ -42,6 +42,8 @@ from venire.runtime import split_chunks
 
 # A fifth of the roster may be dishonest, and a few nodes are always absent.
 _MIN_MODEL_SHARE: Final = 0.75
+
+_KEY_SET_POLL_INTERVAL_S: Final = 2.0
 
 
 class Administrator:
@@ -172,21 +174,45 @@ class Administrator:
     def upgrade_rules(
         self,
         *,
-        rules_version: int = RULES_VERSION,
         issued_invite_count: int | None = None,
         report_progress: Callable[[str], None] = lambda message: None,
     ) -> Policy:
-        """Start `rules_version`, if every signer and gateway is running and supports it.
+        """Start RULES_VERSION, if every log member, signer and gateway runs and supports it.
 
-        For version 4, wait until each replica has filled its key set from its history.
+        Nothing is signed before each replica has filled its key set from its history, so an
+        interrupted wait leaves no policy that a gateway could append.
         """
         policy = self.network.fetch_policy()
-        if policy.rules_version >= rules_version:
+        if policy.rules_version >= RULES_VERSION:
             return policy
         if policy.rules_version == 1 and issued_invite_count is None:
             raise DeploymentError(
                 "rules version 1 did not log unused invites; pass their total as --issued-invites"
             )
+        while True:
+            statuses = self._fetch_upgraded_statuses(policy)
+            percents = {
+                name: percent
+                for status in statuses
+                for name, percent in status.key_set_fill_percents.items()
+            }
+            if not percents:
+                break
+            shares = ", ".join(f"{name} {percent}%" for name, percent in sorted(percents.items()))
+            report_progress(f"waiting for these replicas to fill their key sets: {shares}")
+            time.sleep(_KEY_SET_POLL_INTERVAL_S)
+        member_count = max(status.member_count for status in statuses)
+        planned_size = max(policy.planned_size, issued_invite_count or 0)
+        if planned_size > max(2 * member_count, policy.planned_size):
+            raise DeploymentError(
+                f"counting {issued_invite_count} invites beside {member_count} members "
+                f"would stop all answers. Pass at most {2 * member_count}, and only if a fifth "
+                "of that number covers the dishonest holders"
+            )
+        return self.change_policy(policy, rules_version=RULES_VERSION, planned_size=planned_size)
+
+    def _fetch_upgraded_statuses(self, policy: Policy) -> list[GatewayStatus]:
+        """Raise DeploymentError unless they show that every role supports RULES_VERSION."""
         statuses = self.network.fetch_statuses()
         reports = [status.replica_rules_versions for status in statuses]
         causes = []
@@ -196,30 +222,20 @@ class Administrator:
             versions = [report[name] for report in reports if name in report]
             if not versions:
                 causes.append(f"no upgraded gateway reaches {name}")
-            elif min(versions) < rules_version:
+            elif min(versions) < RULES_VERSION:
                 causes.append(f"{name} supports only version {min(versions)}")
+        # The signers of an old log member would cut other rounds, so they stop.
+        log_errors = [status.roles["log_members"].errors for status in statuses]
+        if all(any(errors.values()) for errors in log_errors):
+            causes += sorted(
+                {f"{name}: {error}" for item in log_errors for name, error in item.items() if error}
+            )
         if causes:
             raise DeploymentError(
-                f"cannot start rules version {rules_version}: {'; '.join(causes)}. "
-                "Upgrade and start every signer and gateway first."
+                f"cannot start rules version {RULES_VERSION}: {'; '.join(causes)}. "
+                "Upgrade and start every log member, signer and gateway first."
             )
-        member_count = max(status.member_count for status in statuses)
-        planned_size = max(policy.planned_size, issued_invite_count or 0)
-        if planned_size > max(2 * member_count, policy.planned_size):
-            raise DeploymentError(
-                f"counting {issued_invite_count} invites beside {member_count} members "
-                f"would stop all answers. Pass at most {2 * member_count}, and only if a fifth "
-                "of that number covers the dishonest holders"
-            )
-        while True:
-            try:
-                return self.change_policy(
-                    policy, rules_version=rules_version, planned_size=planned_size
-                )
-            except ConflictError as error:
-                if UNFILLED_KEY_SETS_DETAIL not in str(error):
-                    raise
-                report_progress(str(error))  # A gateway has waited before this refusal.
+        return statuses
 
     def change_model_settings(self, model_id: str | None, **changes: Any) -> Policy:
         """Set fields of `ModelSettings`, for the default model if `model_id` is None."""

@@ -149,10 +149,10 @@ class RemoteNetwork:
 
         return self._collect_results(submit_entry)[0]
 
-    def wait_out_leases(self, round_number: int) -> bool:
+    def wait_out_leases(self, round_number: int) -> None:
         """Return once no gateway serves from a state before the signed round `round_number`.
 
-        That is early if every listed gateway confirms the round. Return whether they did.
+        That is early if every listed gateway confirms the round.
         """
         end_time_s = time.monotonic() + LEASE_WAIT_S
         listed_names = {spec.name for spec in self.fetch_policy().gateways}
@@ -167,10 +167,8 @@ class RemoteNetwork:
 
         # One gateway could claim the name of another, whose own URL must then confirm too.
         names = self._call_each_gateway(wait_for_confirmation, timeout_s=LEASE_WAIT_S)
-        is_confirmed = len(names) >= len(self._gateway_urls) and listed_names.issubset(names)
-        if not is_confirmed:
+        if len(names) < len(self._gateway_urls) or not listed_names.issubset(names):
             time.sleep(max(end_time_s - time.monotonic(), 0))
-        return is_confirmed
 
     def find_last_round_before(self, age_s: float, latest: Header) -> int:
         """Return the last round that is at least `age_s` older than `latest`, or 0."""

@@ -15,6 +15,7 @@ from venire.deploy.keyrings import load_checked_keyring, load_keyring
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.errors import VenireError
+from venire.feed.upgrades import NO_VOIDS_DETAIL, has_voids
 from venire.protocol.api import parse_tenant_id
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import ChangeTenants
@@ -34,8 +35,6 @@ Result = TypeVar("Result")
 
 # An attempt fails only if a concurrent command succeeds.
 _MAX_ATTEMPT_COUNT: Final = 32
-# Twice the default `operation_timeout_s`. Members drop a write that arrives later.
-_MAX_WRITE_DURATION_S: Final = 4.0
 _POLL_INTERVAL_S: Final = 0.5
 
 
@@ -119,21 +118,17 @@ class TenantAdministrator:
         Gateways complete the erasure even if this call is interrupted.
         """
         network = self._network
+        if not has_voids(network.fetch_latest_header()):
+            raise DeploymentError(NO_VOIDS_DETAIL)
 
         def advance_cutoff(tenants: list[Tenant]) -> None:
             tenant = _get_tenant(tenants, tenant_name)
             time_ms = network.fetch_latest_header().time_ms
             tenant.erased_before_ms = max(tenant.erased_before_ms, time_ms + 1)
 
-        # The second cutoff covers every request that precedes the first entry. From version 4, that
-        # entry voids the others. Before, it makes the gateways bind them.
-        has_voids = network.fetch_latest_header().rules_version >= 4
-        _, tenants_round = self._edit_tenants(
-            advance_cutoff, waits_for_leases=False, voided_name=tenant_name if has_voids else None
-        )
-        if not (has_voids or network.wait_out_leases(tenants_round)):
-            time.sleep(_MAX_WRITE_DURATION_S)  # A gateway may append until its lease ends.
-        # The final wait for the leases is for a later round, so it covers this one.
+        # The second cutoff covers each request that precedes the first entry, which voids the rest.
+        self._edit_tenants(advance_cutoff, waits_for_leases=False, voided_name=tenant_name)
+        # The final wait for the leases is for a later round, so it covers these.
         _, tenants_round = self._edit_tenants(advance_cutoff, waits_for_leases=False)
         while True:
             reports = [item for item in network.fetch_progress() if item.erased_round is not None]

@@ -127,7 +127,7 @@ class EraseRequest(Message, frozen=True):
     request_key: bytes
     unused_keys: tuple[bytes, ...] = ()  # Ignored. It keeps the positions of the later fields.
     tenant_id: bytes = b""
-    # If true, only a tombstone is erased, and a bound request gives a nonempty result instead.
+    # If true, a bound request is not erased, and gives a nonempty result instead.
     keeps_bound_request: bool = False
 
 

@@ -14,7 +14,6 @@ from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header, SignedHeader
 from venire.protocol.limits import MAX_MODEL_COUNT
 from venire.protocol.messages import Message
-from venire.replica.messages import FindUnboundKeys, UnboundKeys
 
 NO_RESPONSE: Final = "no response"  # In `peer_errors`.
 HEARTBEAT_INTERVAL_S: Final = 0.1
@@ -41,9 +40,8 @@ class LightHeartbeat(Message, frozen=True):
     # The sender's `Accept` entries that have pending requests which it does not execute.
     abandoned_positions: Annotated[list[Uint], Meta(max_length=1024)]
     api_port: Uint = 0  # As in `Status`.
-    # Release 0.4.0 needs both to be true. Only an earlier release omits them.
-    supports_proofs: bool = False
-    supports_queries: bool = False
+    supports_proofs: bool = False  # Release 0.4.0 needs it to be true.
+    supports_queries: bool = False  # As in `Status`.
     # What the sender's own archive needs in order to choose the requests that it takes over.
     served_model_ids: _ModelIds = ()
     is_congested: bool = False
@@ -135,7 +133,5 @@ class TenantsProof(Message, frozen=True):
     previous: Header
 
 
-LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls | LookUpKeys | UnboundKeys
-LedgerMessage: TypeAlias = (
-    LedgerHeartbeat | FeedRound | Results | BoundKeys | TenantsProof | FindUnboundKeys
-)
+LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls | LookUpKeys
+LedgerMessage: TypeAlias = LedgerHeartbeat | FeedRound | Results | BoundKeys | TenantsProof

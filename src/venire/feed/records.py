@@ -64,7 +64,7 @@ class UsageRecord(Message, frozen=True, tag="usage/1"):
     month: Month
     totals: dict[bytes, tuple[Uint, Uint]]
     position: Uint = 0  # The log position through which `totals` counts. Stored ones may lack it.
-    # By their witnesses: further totals that only other gateways could count, before their erasure.
+    # By their witnesses: further totals that, up to 0.4.0, only other gateways could count.
     witnessed_totals: dict[_Witnesses, dict[bytes, tuple[Uint, Uint]]] = msgspec.field(
         default_factory=dict
     )

@@ -2,17 +2,27 @@
 
 from typing import Final
 
+from venire.protocol.header import Header
 from venire.protocol.policy import Policy
 
 OLD_RULES_DETAIL: Final = (
     "the network follows rules version 1, under which this release only serves stored answers; "
     "the operator must run `venire admin policy upgrade`"
 )
-UNFILLED_KEY_SETS_DETAIL: Final = (
-    "rules version 4 starts once these replicas have filled their key sets"
+NO_VOIDS_DETAIL: Final = (
+    "before rules version 4, an erasure cannot cover a submission that is not yet bound; "
+    "the operator must run `venire admin policy upgrade`"
+)
+UNPUBLISHED_USAGE_DETAIL: Final = (
+    "a request that was bound before `venire admin policy upgrade` can be erased only once its "
+    "gateway has published its usage, which a running gateway does every 10 s"
 )
 OLD_PEER_DETAIL: Final = "runs release 0.3.0 or earlier; upgrade every process to 0.4.0 first"
 
 
 def has_old_rules(policy: Policy) -> bool:
     return policy.rules_version == 1
+
+
+def has_voids(header: Header) -> bool:
+    return header.rules_version >= 4

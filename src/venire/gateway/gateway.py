@@ -7,7 +7,7 @@ append to the log. Its outcome returns in a signed round from the source, which 
 import asyncio
 import math
 import socket
-from collections.abc import Collection, Coroutine
+from collections.abc import Coroutine
 from contextlib import suppress
 from statistics import median_low
 from typing import Any, Final, NamedTuple
@@ -161,7 +161,7 @@ class Gateway:
             get_progress=self._get_progress,
             tasks=self._tasks,
         )
-        router = CallRouter(self._requests, self._unappended, operations)
+        router = CallRouter(self._requests, operations)
         self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
         self._frontends = {FrontendConnection(router): end for end in children.frontend_sockets}
 
@@ -170,9 +170,6 @@ class Gateway:
 
     def handle_link_command(self, command: LinkCommand) -> None:
         self.registrar.handle_command(command)
-
-    def find_unbound_keys(self, request_keys: Collection[bytes]) -> set[bytes]:
-        return self._requests.find_unbound_keys(request_keys)
 
     async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         """Serve beside `coroutines` until cancelled, and then let the admitted requests finish."""
@@ -340,13 +337,12 @@ class Gateway:
         # Log time is known once a lease has begun.
         log_time_ms = store.estimate_log_time_ms() if math.isfinite(lease_end_ms) else -math.inf
         offset_ms = log_time_ms - read_boot_time_ms()
-        self._unappended.bind_erased_requests(directory.tenants, lease_end_ms=lease_end_ms)
+        self._requests.update_cutoffs(directory.tenants)
         acknowledgements = [
             frontend.update_settings(
                 settings, lease_end_ms=lease_end_ms, log_time_offset_ms=offset_ms
             )
             for frontend in self._frontends
         ]
-        is_incomplete = lease.may_have_retired_holder() or self._unappended.has_erased_appends()
-        if has_current_tenants and all(acknowledgements) and not is_incomplete:
+        if has_current_tenants and all(acknowledgements) and not lease.may_have_retired_holder():
             self._confirmed_round = lease.applied_round

@@ -20,6 +20,7 @@ from venire.log.config import LOG_IDENTITY, LogClientConfig
 from venire.log.connections import CallConnection, SubscriptionConnection
 from venire.log.messages import Reply, Request
 from venire.log.transfer_timeouts import TransferTimeouts
+from venire.protocol.limits import RULES_VERSION
 from venire.runtime import run_together, sleep_aligned
 from venire.transport.dialing import maintain_connection
 from venire.transport.framing import FrameConnection
@@ -57,6 +58,8 @@ class _Member:
     def find_error(self) -> str | None:
         if not (self.connection.is_open and self.connection.has_heartbeat):
             return "no response"
+        if (rules_version := self.connection.heartbeat.rules_version) < RULES_VERSION:
+            return f"supports only rules version {rules_version}"
         if self.fault_duration_s < _REPORTED_FAULT_DURATION_S:
             return None
         return "no response" if self.connection.is_silent else "behind the other members"

@@ -17,7 +17,6 @@ from venire.log.backend import Backend
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.interface import LogRecord, LogTrimmedError
 from venire.log.messages import BATCH_SIZE_BYTES, Records, Trimmed
-from venire.protocol.entries import changes_tenants
 from venire.runtime import BackgroundTasks
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import encode_message
@@ -56,13 +55,10 @@ class Fanout:
         self._subscribers: dict[FrameConnection, _Subscriber] = {}
         self.delivered_position = 0
         self._record_count = self._delivery_time_s = 0.0  # The count decays by e in a second.
-        # Increases with each delivered change, and whenever one may have been skipped.
-        self.tenants_change_count = 0
 
     async def run(self) -> None:
         while True:
             position = await self._backend.read_end_position()
-            self.tenants_change_count += 1
             self._deliver_batch(_Batch(position, position, b""))
             # The log can be trimmed beyond a member that was paused or partitioned.
             with suppress(LogTrimmedError):
@@ -72,8 +68,6 @@ class Fanout:
                         self._delivery_time_s = time.monotonic()
                         for batch in _encode_batches(self.delivered_position, records):
                             self._deliver_batch(batch)
-                        if changes_tenants(record.data for record in records):
-                            self.tenants_change_count += 1
 
     def estimate_records_per_second(self) -> float:
         return self._record_count * math.exp(self._delivery_time_s - time.monotonic())

@@ -42,14 +42,11 @@ class WriteId(msgspec.Struct, frozen=True, array_like=True):
 
 
 class TransferState(msgspec.Struct, frozen=True, array_like=True):
-    """A write's deadline moves by the increase of `duration_ms`, until the tenants change.
-
-    Otherwise a slow write could store a text after its tenant's erasure.
-    """
+    """A write's deadline moves by the increase of `duration_ms`."""
 
     # For how long in total the member has been receiving parts of this connection's frames.
     duration_ms: _Counter
-    tenants_change_count: _Counter
+    unused: _Counter  # A client of 0.4.0 requires a second field.
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -64,7 +61,7 @@ class Append(Message, frozen=True):
     expiry_ms: _Counter = -1
     # That of the latest heartbeat, if `expiry_ms` may move.
     transfer: TransferState | None = None
-    # How far earlier transfers of the write have moved it. A change of the tenants ends that too.
+    # How far earlier transfers of the write have moved it.
     extension_ms: _Counter = 0
 
     def __post_init__(self) -> None:
@@ -119,6 +116,7 @@ class Heartbeat(Message, frozen=True):
     transfer: TransferState = TransferState(0, 0)
     # Whether the next heartbeat follows after twice HEARTBEAT_INTERVAL_S.
     is_idle: bool = False
+    rules_version: int = 3  # The latest that the member supports. Release 0.4.0 omits it.
 
 
 class Records(Message, frozen=True):

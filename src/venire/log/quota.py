@@ -10,8 +10,7 @@ from typing import Final
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.config import LogMemberConfig
 from venire.log.signer_reports import SignerReports
-from venire.protocol.entries import changes_tenants, estimate_record_cost
-from venire.transport.rates import TokenBucket
+from venire.protocol.entries import estimate_record_cost
 
 # Other gateways' entries queue behind at most this much of one gateway's `estimate_record_cost`,
 # per member. The signers' round trip is added, because their reports take that long to arrive.
@@ -19,9 +18,6 @@ MAX_UNREAD_COST_MS: Final = 128
 # A write that alone exceeds the limit, which no honest client sends, is followed by a pause of
 # this multiple of the excess.
 _EXCESS_PAUSE_FACTOR: Final = 10
-# Each change of the tenants, valid or not, makes etcd members repeat their writes in flight.
-TENANTS_CHANGES_PER_SECOND: Final = 1
-TENANTS_CHANGE_BURST_COUNT: Final = 10
 # Consecutive charges are merged, so that a window holds about this many.
 _CHARGE_COUNT: Final = 64
 _POLL_INTERVAL_S: Final = 0.01
@@ -60,9 +56,6 @@ class GatewayQuota:
         self._unread = _Window(MAX_UNREAD_COST_MS)
         self._reads = reads
         self._get_end_position = get_end_position
-        self._tenants_changes = TokenBucket(
-            tokens_per_second=TENANTS_CHANGES_PER_SECOND, capacity=TENANTS_CHANGE_BURST_COUNT
-        )
         self._lock = asyncio.Lock()
         self._pause_end_s = 0.0
         # Why an append is waiting, if one is.
@@ -72,9 +65,6 @@ class GatewayQuota:
         """Call `write`, which returns the position of `records`, once they fit the share."""
         size_bytes = sum(len(data) + RECORD_OVERHEAD_BYTES for data in records)
         cost_ms = sum(map(estimate_record_cost, records))
-        if changes_tenants(records):
-            while not self._tenants_changes.take_token(time.monotonic()):
-                await asyncio.sleep(0.2 / TENANTS_CHANGES_PER_SECOND)
         async with self._lock:
             while reason := self._find_wait_reason(cost_ms):
                 self.wait_reason = reason

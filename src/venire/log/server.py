@@ -21,6 +21,7 @@ from venire.log.quota import GatewayQuota
 from venire.log.settlements import SettlementWindow
 from venire.log.signer_reports import SignerReports
 from venire.log.writers import collect_writers
+from venire.protocol.limits import RULES_VERSION
 from venire.runtime import BackgroundTasks, run_together, sleep_aligned
 from venire.transport.accepting import Listener, open_server_sockets
 from venire.transport.dialing import enable_keepalive
@@ -47,7 +48,7 @@ def _compute_timeout_s(request: messages.Request, transfer: messages.TransferSta
     if not isinstance(request, messages.Append):
         return _CALL_TIMEOUT_S
     expiry_ms, start = request.expiry_ms, request.transfer
-    if start and start.tenants_change_count == transfer.tenants_change_count:
+    if start:
         expiry_ms += request.extension_ms + transfer.duration_ms - start.duration_ms
     if (remaining_s := expiry_ms / 1000 - time.monotonic()) <= 0:
         raise TimeoutError
@@ -168,6 +169,7 @@ class LogServer:
             monotonic_ms=int(1000 * time.monotonic()),
             transfer=connection.get_transfer_state(),
             is_idle=is_idle,
+            rules_version=RULES_VERSION,
         )
 
 
@@ -181,7 +183,7 @@ class _ClientConnection(messages.LogConnection[messages.ClientMessage]):
 
     def get_transfer_state(self) -> messages.TransferState:
         duration_ms = int(1000 * self._transfer_duration_s)
-        return messages.TransferState(duration_ms, self._server.fanout.tenants_change_count)
+        return messages.TransferState(duration_ms, 0)
 
     def data_received(self, data: bytes) -> None:
         gap_s = self._loop.time() - self.last_received_s

@@ -39,11 +39,11 @@ class TransferTimeouts:
                 self.remove_timeout(timeout)
 
     def handle_states(self, previous: TransferState | None, latest: TransferState) -> None:
-        """Take those of two consecutive heartbeats. A new connection may have missed a change."""
+        """Take those of two consecutive heartbeats. A new connection has no `previous`."""
         if latest == previous:
             return
         deadlines_s = self._original_deadlines_s
-        if previous is None or previous.tenants_change_count != latest.tenants_change_count:
+        if previous is None:
             self._original_deadlines_s = {}
         else:
             extension_s = (latest.duration_ms - previous.duration_ms) / 1000

@@ -225,6 +225,8 @@ class NetworkStatus(Struct, frozen=True, kw_only=True):
     replica_rules_versions: dict[str, int] = {}
     # The live archives that hold every unpruned round. None if the signers hold those too.
     complete_archives: list[str] | None = None
+    # By name: the percentage of the log in the key set of each of those that has yet to fill it.
+    key_set_fill_percents: dict[str, int] = {}
 
 
 RoleName: TypeAlias = Literal[

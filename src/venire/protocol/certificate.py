@@ -10,7 +10,7 @@ from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Evidence
 from venire.protocol.header import SignedHeader
 from venire.protocol.inputs import ModelInput
-from venire.protocol.limits import MAX_CERTIFIED_BATCH_SIZE, MAX_QUERY_SIZE_BYTES, MAX_RULES_VERSION
+from venire.protocol.limits import MAX_CERTIFIED_BATCH_SIZE, MAX_QUERY_SIZE_BYTES, RULES_VERSION
 from venire.protocol.merkle import MerklePath
 from venire.protocol.output import Output as Output
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
@@ -34,7 +34,7 @@ class Inclusion(SignedHeader, frozen=True):
 
 class _OutcomeProof(Record, frozen=True, kw_only=True):
     # The outcome header's `rules_version`.
-    version: Annotated[int, Meta(ge=1, le=MAX_RULES_VERSION)]
+    version: Annotated[int, Meta(ge=1, le=RULES_VERSION)]
     tenant_id: TenantId
     salt: Hash
     outcome: Inclusion

@@ -1,7 +1,6 @@
 """The entries of the ordered log. The public log holds them as `redact_entry` returns them."""
 
 import struct
-from collections.abc import Iterable
 from hashlib import sha256
 from typing import Annotated, Final, Literal, TypeAlias, get_args
 
@@ -547,10 +546,6 @@ def decode_record_head(data: bytes) -> RecordHead:
         return _HEAD_DECODER.decode(memoryview(data)[len(_RECORD_PREFIX) :])[0]
     except (msgspec.DecodeError, UnicodeError, RecursionError):
         return RecordHead("malformed")
-
-
-def changes_tenants(records: Iterable[bytes]) -> bool:
-    return any(decode_record_head(data).entry_type is ChangeTenants for data in records)
 
 
 def estimate_record_cost(data: bytes) -> int:

@@ -1,7 +1,7 @@
 """Errors that untrusted protocol data can cause."""
 
 from venire.errors import VenireError
-from venire.protocol.limits import MAX_RULES_VERSION
+from venire.protocol.limits import RULES_VERSION
 
 
 class InvalidPointError(VenireError):
@@ -22,7 +22,7 @@ class UnsupportedRulesError(VerificationError):
     def __str__(self) -> str:
         return (
             f"the network uses rules_version={self.rules_version}, but this release supports "
-            f"versions up to {MAX_RULES_VERSION}; upgrade venire"
+            f"versions up to {RULES_VERSION}; upgrade venire"
         )
 
 

@@ -2,11 +2,8 @@
 
 from typing import Final
 
-# The ledger rules that new networks start with, and that an upgrade selects by default.
-RULES_VERSION: Final = 3
-# The latest rules that this release implements. An operator must ask for them, because their format
-# may change until they have passed an independent check (journal/model-inputs-and-outputs.md).
-MAX_RULES_VERSION: Final = 4
+# The latest ledger rules, which new networks start with and `policy upgrade` selects.
+RULES_VERSION: Final = 4
 
 SEGMENT_COUNT: Final = 6
 

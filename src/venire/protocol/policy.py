@@ -14,8 +14,8 @@ from venire.protocol.limits import (
     MAX_GATEWAY_COUNT,
     MAX_MODEL_COUNT,
     MAX_REFERENCE_SIZE,
-    MAX_RULES_VERSION,
     MAX_SIGNER_COUNT,
+    RULES_VERSION,
     SEGMENT_COUNT,
 )
 from venire.protocol.manifest import ModelManifest, Version3ModelProfile
@@ -161,7 +161,7 @@ class Genesis(Record, frozen=True, kw_only=True):
 
 
 def check_rules_version(rules_version: int) -> None:
-    if rules_version > MAX_RULES_VERSION:
+    if rules_version > RULES_VERSION:
         raise UnsupportedRulesError(rules_version)
 
 

@@ -22,14 +22,9 @@ MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
 )
 # Fits the announcement of a full batch on a roster of 100,000.
 MAX_QUERY_SIZE_BYTES: Final = 32 * 1024
-MAX_QUERY_KEY_COUNT: Final = 512
 MAX_QUERY_PAGE_COUNT: Final = 256
-# A gateway appends at most about 2,000 `Accept` entries between two publications of its usage.
-MAX_USAGE_ROW_COUNT: Final = 16_384
 
 _NIL: Final = msgspec.Raw(msgspec.msgpack.encode(None))
-
-_QueryKeys: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_QUERY_KEY_COUNT)]
 
 
 class Poll(Message, frozen=True):
@@ -56,14 +51,14 @@ class Status(Message, frozen=True, kw_only=True):
     has_new_store: bool = False
     # Gateways only: the port of the client API.
     api_port: Uint = 0
-    # Gateways only, and always true. Without it, a gateway of 0.4.0 sends no `FindUnboundKeys`.
+    # Only a gateway of 0.4.0 sets it. That release assumes that any other may hold any unbound key.
     supports_queries: bool = False
     # Gateways only. No void through this round erases a request that it admits from now on.
     gateway_round: Uint = 0
     # For monitoring only. See `DiskForecast`.
     disk_full_in_s: Uint | None = None
-    # The log position through which the key set is filled, or None if it has not been started.
-    key_position: Uint | None = None
+    # The log position through which the key set is filled.
+    key_position: Uint = 0
     has_filled_keys: bool = False
     # The latest checkpoint that the replica can send, or 0.
     checkpoint_round: Uint = 0
@@ -174,28 +169,6 @@ class SubscribeFailures(Message, frozen=True):
     """Asks a gateway to stream its failure reports on this connection, and nothing else."""
 
 
-class FindUnboundKeys(Message, frozen=True):
-    """Asks a gateway for `UnboundKeys`. A light gateway gets it on its feed connection."""
-
-    request_keys: _QueryKeys
-
-
-class UnboundKeys(Message, frozen=True):
-    """Those of the keys of which the gateway holds a submission that it may still bind."""
-
-    request_keys: _QueryKeys
-
-
-class ListErasedUsage(Message, frozen=True):
-    """Asks a ledger gateway for `ErasedUsage`."""
-
-
-class ErasedUsage(Message, frozen=True):
-    """The unpublished usage that the gateway counted from payloads which are now erased."""
-
-    rows: Annotated[list[bytes], Meta(max_length=MAX_USAGE_ROW_COUNT)]  # Each is a `UsageRecord`.
-
-
 CheckpointQuery: TypeAlias = FetchCheckpoint | FetchPages | FetchEpochs | FetchKeys
 Query: TypeAlias = (
     OpenFeed
@@ -205,8 +178,6 @@ Query: TypeAlias = (
     | FetchRounds
     | CheckpointQuery
     | TakeSnapshot
-    | FindUnboundKeys
-    | ListErasedUsage
 )
 Response: TypeAlias = (
     Status
@@ -217,6 +188,4 @@ Response: TypeAlias = (
     | KeyRecords
     | Unavailable
     | SnapshotTaken
-    | UnboundKeys
-    | ErasedUsage
 )

@@ -22,7 +22,7 @@ from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol.entries import Entry, LoggedEntry, Settle, encode_record
 from venire.protocol.header import Header, SignedHeader
-from venire.protocol.limits import MAX_RULES_VERSION
+from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import Policy, SignerSpec, decode_genesis
 from venire.protocol.threshold import recover_signatures
 from venire.replica import messages, recovery
@@ -184,13 +184,13 @@ class Replica(ABC):
         return Status(
             signed_round=self.signed_header.round,
             durable_position=self._maintenance.durable_position if start.is_replicated else 0,
-            key_position=key_set.position if key_set.is_active else None,
+            key_position=key_set.position,
             has_filled_keys=key_set.is_filled,
             checkpoint_round=serving.find_offered_round(
                 self.ledger, key_set, self.signed_header.round
             ),
             first_round=self.ledger.get_first_round(),
-            rules_version=MAX_RULES_VERSION,
+            rules_version=RULES_VERSION,
             clock_ms=max(int(time.time() * 1000), self.ledger.time_ms),
             disk_full_in_s=self.disk_forecast.full_in_s,
         )
@@ -341,12 +341,6 @@ class Replica(ABC):
                 raise self.store.corruption  # A request handler may have met and handled it.
             self.peers.poll_peers(self._list_policies(), self.signed_header.round, interval_s)
             self._progress_event.set()
-            # One replica starts its key set when the operator prepares rules version 4.
-            if not self.key_set.is_active and any(
-                status.key_position is not None
-                for _, status in self.peers.get_live_peers().values()
-            ):
-                self.key_set.activate()
             await sleep_aligned(interval_s)
 
     def _list_policies(self) -> list[Policy]:

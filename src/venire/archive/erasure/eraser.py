@@ -10,8 +10,8 @@ from typing import Final
 
 from venire.archive.erasure.tenant_index import TenantIndex
 from venire.archive.erasure.tenant_sweep import PAYLOADS_PER_STEP, TenantSweep
-from venire.archive.erasure.tombstones import build_tombstones
 from venire.archive.follower import Follower
+from venire.archive.usage import UsageMeter
 from venire.feed.errors import UnavailableError, UnknownRequestError
 from venire.feed.tenant_directory import TenantDirectory
 from venire.ledger.ledger import Ledger
@@ -74,8 +74,9 @@ def build_reseal(
 
 
 class Eraser:
-    def __init__(self, follower: Follower, keyring: Keyring) -> None:
+    def __init__(self, follower: Follower, keyring: Keyring, usage: UsageMeter) -> None:
         self._follower = follower
+        self._usage = usage
         self._ledger = follower.ledger
         self._keyring = keyring
         self._tenant_index = TenantIndex(follower.ledger, keyring)
@@ -87,30 +88,20 @@ class Eraser:
         self._group: asyncio.Task[None] | None = None
         self._group_masks: defaultdict[int, int] = defaultdict(int)
         # Likewise for the next group of unbound keys.
-        self._unbound_group: asyncio.Task[None] | None = None
-        self._unbound_keys: list[bytes] = []
+        self._void_task: asyncio.Task[None] | None = None
+        self._voided_keys: list[bytes] = []
 
-    async def cover_unbound_key(self, request_key: bytes) -> None:
-        """Return once no request with `request_key` that is admitted but unbound can be stored.
+    async def void_key(self, request_key: bytes) -> None:
+        """Return once any admitted request with `request_key` is erased whenever it is bound."""
+        if self._void_task is None:
+            self._void_task = asyncio.create_task(self._void_group())
+        self._voided_keys.append(request_key)
+        await asyncio.shield(self._void_task)
 
-        From version 4, a void erases it when it lands. Before, a tombstone binds the key.
-        """
-        if self._unbound_group is None:
-            self._unbound_group = asyncio.create_task(self._cover_unbound_group())
-        self._unbound_keys.append(request_key)
-        await asyncio.shield(self._unbound_group)
-
-    async def _cover_unbound_group(self) -> None:
+    async def _void_group(self) -> None:
         await asyncio.sleep(_GROUP_DELAY_S)
-        keys, self._unbound_keys, self._unbound_group = self._unbound_keys, [], None
+        keys, self._voided_keys, self._void_task = self._voided_keys, [], None
         chunks, name = split_chunks(keys, MAX_BATCH_SIZE), self._follower.name
-        if self._ledger.header.rules_version < 4:
-            await self._append_entries(
-                [build_tombstones(chunk, self._keyring, gateway=name) for chunk in chunks]
-            )
-            if not all(map(self._ledger.requests.get_state, keys)):  # An entry was invalid.
-                raise UnavailableError("the log did not confirm the erasure")
-            return
         nonce = self._keyring.generate_bytes(HASH_SIZE_BYTES)
         await self._append_entries(
             [(Void(gateway=name, nonce=nonce, request_keys=tuple(chunk)), b"") for chunk in chunks]
@@ -123,6 +114,7 @@ class Eraser:
         state = self._ledger.requests.get_state(request_key)
         if state is None:
             raise UnknownRequestError("no request has been acknowledged under this ID")
+        self._usage.require_erasable_payloads([state.accept_position])
         if self._group is None:
             self._group = asyncio.create_task(self._erase_group())
         self._group_masks[state.accept_position] |= 1 << state.accept_index
@@ -175,6 +167,9 @@ class Eraser:
                 await self._wait_for_preceding_gateways()
             if targets := self._select_targets(masks):
                 is_leading = True
+                await self._usage.wait_for_erasable_payloads(
+                    [target.accept_position for target in targets]
+                )
                 # The operator may have extended a retention period in the meantime.
                 self._follower.lease.require_validity()
                 if not directory.update() or not sweep.has_same_settings(directory.tenants):

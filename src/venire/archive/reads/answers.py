@@ -7,13 +7,13 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from venire.archive.erasure.tombstones import is_tombstone
 from venire.archive.reads.payloads import PayloadReader
 from venire.feed.calls import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
 from venire.feed.errors import ConflictError, PrunedError, UnknownRequestError
 from venire.feed.proofs import build_batch_proof
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Outcome, PendingRequest
+from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.entries import Accept, Settle
 from venire.protocol.epochs import list_required_epochs
 from venire.protocol.header import Header, SignedHeader
@@ -82,7 +82,9 @@ class AnswerReader:
             state.accept_position
         ):
             raise UnknownRequestError("the request ID is not bound to a model of this name")
-        if is_tombstone(state):
+        if (
+            state.input_commitment == ZERO_HASH
+        ):  # A tombstone, with which 0.4.0 erased an unbound ID.
             raise PrunedError("the request was erased before it was bound")
         self._payloads.require_unerased(state)
         if read.text is None:

@@ -4,7 +4,6 @@ from typing import TYPE_CHECKING
 
 import click
 
-from venire.cli._cluster_options import add_rules_version_option
 from venire.cli._types import parse_duration_s
 from venire.cli.admin import _options
 from venire.cli.admin.key import print_tenants
@@ -66,18 +65,14 @@ def set_planned_size(administrator: "Administrator", planned_size: int) -> Polic
     type=click.IntRange(0),
     help="Required under rules version 1: all invites issued and not revoked, used or not.",
 )
-@add_rules_version_option
 @_options.pass_administrator
-def upgrade_rules(
-    administrator: "Administrator", issued_invite_count: int | None, rules_version: int
-) -> Policy:
-    """Start this release's ledger rules, after checking every signer and gateway.
+def upgrade_rules(administrator: "Administrator", issued_invite_count: int | None) -> Policy:
+    """Start this release's ledger rules, after checking every log member, signer and gateway.
 
     This cannot be undone. Upgrade nodes and verifying clients first. Version 1 did not log
     unused invites, so their total is needed for the quorums to cover them.
     """
     policy = administrator.upgrade_rules(
-        rules_version=rules_version,
         issued_invite_count=issued_invite_count,
         report_progress=lambda message: click.echo(message, err=True),
     )

@@ -1,14 +1,11 @@
 """Binds requests to their IDs, by appending them in groups as `Accept` entries."""
 
 import asyncio
-import math
 from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC, datetime
 from functools import partial
 from typing import Final
 
-from venire.clock import read_boot_time_ms
-from venire.feed.lease import LEASE_WAIT_S
 from venire.gateway.executor.request import Request
 from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.entries import Accept, Bind, hash_payload
@@ -76,10 +73,6 @@ class RequestBinder:
         self.unbound: dict[bytes, Request] = {}
         self._group: list[Request] = []
         self._size_bytes = 0
-        self._lease_end_ms = -math.inf
-        # The appends that may still take effect, and those of them that precede an erasure.
-        self._open_appends: set[object] = set()
-        self._erased_appends: set[object] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._appends: asyncio.Queue[tuple[Sequence[bytes], bool]] = asyncio.Queue(
             _MAX_APPEND_COUNT
@@ -101,43 +94,18 @@ class RequestBinder:
             self._group.append(request)
             self._size_bytes += len(request.text)
 
-    def bind_erased_requests(self, request_keys: Iterable[bytes]) -> None:
-        """Append them at once. `has_erased_appends` also covers all earlier appends."""
-        self.bind_requests(request_keys)
-        self.flush()
-        self._erased_appends = set(self._open_appends)
-
-    def has_erased_appends(self) -> bool:
-        """Return whether an append from before the latest erasure may still take effect."""
-        return not self._erased_appends.isdisjoint(self._open_appends)
-
-    def extend_lease(self, end_ms: float) -> None:
-        """Allow appends until `end_ms`, by `read_boot_time_ms`.
-
-        An erasure does not wait for a gateway whose lease has expired. The requests that wait here
-        may then precede a completed erasure, so their appends fail.
-        """
-        if read_boot_time_ms() >= self._lease_end_ms:
-            self.bind_requests([*self.unbound])
-            self.flush()
-        self._lease_end_ms = max(self._lease_end_ms, end_ms)
-
     def flush(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
         if self._group:
-            if read_boot_time_ms() < self._lease_end_ms:
-                self._open_appends.add(token := object())
-                self._tasks.start(self._append_requests(self._group, token))
-            else:
-                self._tasks.start(self._appends.put(([item.key for item in self._group], False)))
+            self._tasks.start(self._append_requests(self._group))
             self._group, self._size_bytes = [], 0
 
     async def wait_for_append(self) -> tuple[Sequence[bytes], bool]:
         """Return the keys of the next entry whose append ends, and whether it was confirmed."""
         return await self._appends.get()
 
-    async def _append_requests(self, requests: list[Request], token: object) -> None:
+    async def _append_requests(self, requests: list[Request]) -> None:
         log_time = datetime.fromtimestamp(self._store.estimate_log_time_ms() / 1000, UTC)
         entry, payload = build_accept(
             requests,
@@ -147,7 +115,4 @@ class RequestBinder:
             rules_version=self._store.get_epoch().policy.rules_version,
         )
         is_durable = await self._store.append_entry(entry, payload)
-        # A write outlives an append that has timed out.
-        delay_s = 0 if is_durable else LEASE_WAIT_S
-        asyncio.get_running_loop().call_later(delay_s, self._open_appends.remove, token)
         await self._appends.put((entry.request_keys, is_durable))

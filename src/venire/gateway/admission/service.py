@@ -4,10 +4,9 @@ A call costs no task or future here unless it waits for its tenant's rate limit.
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import chain
 from typing import Final
 
 from msgspec.structs import replace
@@ -32,6 +31,7 @@ from venire.gateway.source.rounds import RemoteStore
 from venire.runtime import BackgroundTasks, run_together
 from venire.tenancy.inputs import commit_input
 from venire.tenancy.keyring import Keyring
+from venire.tenancy.tenants import Tenant
 
 # A bulk item cannot be shed once it is bound, so it needs the rest of its time for its batch.
 _BULK_QUEUE_TIME_SHARE: Final = 0.5
@@ -63,6 +63,8 @@ class RequestService:
         self._detached_calls = DetachedCalls()
         self._queues = CallQueues(self._serve_read, self._serve_group, scheduler)
         self._tasks = BackgroundTasks()
+        self._tenants: Sequence[Tenant] = ()
+        self._cutoffs_ms: dict[bytes, int] = {}  # The `erased_before_ms` of each of them, by ID.
 
     def handle_call(self, caller: Caller, call: Submit | Read | Cancel) -> None:
         if isinstance(call, Submit):
@@ -76,10 +78,10 @@ class RequestService:
         else:
             self._queues.add_read(caller, call)
 
-    def find_unbound_keys(self, request_keys: Iterable[bytes]) -> set[bytes]:
-        """Return those of `request_keys` whose `Accept` this gateway may still add to the log."""
-        keys = (group.reads[call_id].request_key for (_, call_id), group in self._groups.items())
-        return set(request_keys).intersection(chain(keys, self._unappended.iterate_keys()))
+    def update_cutoffs(self, tenants: Sequence[Tenant]) -> None:
+        if tenants is not self._tenants:
+            self._tenants = tenants
+            self._cutoffs_ms = {item.tenant_id: item.erased_before_ms for item in tenants}
 
     async def run(self) -> None:
         await run_together(self._tasks.run(), self._queues.run(), self._unappended.run())
@@ -138,7 +140,7 @@ class RequestService:
         options = group.options
         if error := self._health.find_admission_error(options.model_id):
             raise errors.UnavailableError(error)
-        if options.erased_before_ms < self._unappended.cutoffs_ms.get(options.tenant_id, 0):
+        if options.erased_before_ms < self._cutoffs_ms.get(options.tenant_id, 0):
             raise errors.OverloadedError("the tenant's erasure began before the call was admitted")
         queued_ms = read_clock_ms() - options.arrival_time_ms
         if group.is_queue_full is None:

@@ -6,10 +6,8 @@ unless it waits behind a backlog that may outlast its deadline: then a disconnec
 """
 
 import asyncio
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import chain
 from typing import Final
 
 from venire.clock import read_clock_ms
@@ -25,12 +23,9 @@ from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.monitoring.health import Health
 from venire.gateway.source.rounds import RemoteStore
-from venire.tenancy.tenants import Tenant
 
 # Shedding this many requests blocks the loop for about 10 ms.
 _MAX_SHED_COUNT: Final = 2048
-# A gateway admits nothing after a failed append, so only those then in flight can follow it.
-_MAX_UNCONFIRMED_APPEND_COUNT: Final = 1024
 
 
 @dataclass(slots=True)
@@ -58,22 +53,12 @@ class UnappendedRequests:
         self._health = health
         self._loop = asyncio.get_running_loop()
         self._requests: dict[bytes, _Unappended] = {}  # By key.
-        # By some of those keys: what `bind_bulk_item` calls once the append has ended.
-        self._append_callbacks: dict[bytes, list[Callable[[], None]]] = {}
-        # The keys of the latest appends that failed, and may still reach the log.
-        self._unconfirmed_keys: deque[Sequence[bytes]] = deque(maxlen=_MAX_UNCONFIRMED_APPEND_COUNT)
-        self._tenants: Sequence[Tenant] = ()
-        self.cutoffs_ms: dict[bytes, int] = {}  # The `erased_before_ms` of each of them, by ID.
 
     def is_known(self, key: bytes) -> bool:
         return key in self._requests or key in self._driver.requests or self._reads.is_bound(key)
 
     def is_unbound(self, key: bytes) -> bool:
         return key in self._binder.unbound
-
-    def iterate_keys(self) -> Iterator[bytes]:
-        """Yield the key of each request whose `Accept` this gateway may still add to the log."""
-        return chain(self._requests, *self._unconfirmed_keys)
 
     def add_request(self, group: Group, read: Read, request: Request) -> None:
         options, key = group.options, request.key
@@ -101,14 +86,6 @@ class UnappendedRequests:
         """Bind the request if the disconnect of its caller would drop it."""
         if (item := self._requests.get(request_key)) and not item.group.outlives_call:
             self._binder.bind_requests([request_key])
-
-    def bind_bulk_item(self, request_key: bytes, callback: Callable[[], None]) -> None:
-        """Call `callback` once no admitted bulk item with `request_key` awaits its append."""
-        if (item := self._requests.get(request_key)) and item.group.outlives_call:
-            self._append_callbacks.setdefault(request_key, []).append(callback)
-            self._binder.bind_requests([request_key])
-        else:
-            callback()
 
     def start_read(self, caller: Caller, read: Read) -> None:
         item = self._requests.get(read.request_key)
@@ -162,34 +139,10 @@ class UnappendedRequests:
                 ]
             )
 
-    def bind_erased_requests(self, tenants: Sequence[Tenant], *, lease_end_ms: float) -> None:
-        """Bind the waiting requests of each tenant whose erasure has begun, which covers them.
-
-        No erasure completes before `lease_end_ms` unless `tenants` has its cutoff.
-        """
-        self._binder.extend_lease(lease_end_ms)
-        if tenants is self._tenants:
-            return
-        cutoffs_ms, self._tenants = self.cutoffs_ms, tenants
-        self.cutoffs_ms = {item.tenant_id: item.erased_before_ms for item in tenants}
-        tenant_ids = {
-            item.tenant_id
-            for item in tenants
-            if item.erased_before_ms > cutoffs_ms.get(item.tenant_id, 0)
-        }
-        if tenant_ids:
-            self._binder.bind_erased_requests(
-                [key for key, item in self._binder.unbound.items() if item.tenant_id in tenant_ids]
-            )
-
-    def has_erased_appends(self) -> bool:
-        return self._binder.has_erased_appends()
-
     async def run(self) -> None:
         while True:
             keys, is_durable = await self._binder.wait_for_append()
             if not is_durable:
-                self._unconfirmed_keys.append(keys)
                 # If the entry appears in the log after all, the archives have it taken over.
                 self._driver.remove_requests(filter(self._requests.__contains__, keys))
             self._release_reads(keys)
@@ -239,8 +192,6 @@ class UnappendedRequests:
         if not group.unappended_keys and group.expiry_timer:
             group.expiry_timer.cancel()
             group.expiry_timer = None
-        for callback in self._append_callbacks.pop(key, ()):
-            callback()
         return item
 
     def _release_reads(self, request_keys: Iterable[bytes]) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 from collections import OrderedDict
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Final, Protocol
 
@@ -16,7 +16,7 @@ from venire.feed import local
 from venire.feed import messages as feed
 from venire.feed.upgrades import OLD_PEER_DETAIL
 from venire.ledger.schema import SharedRecord
-from venire.replica.messages import FindUnboundKeys, OpenFeed, UnboundKeys
+from venire.replica.messages import OpenFeed
 from venire.transport.batching import BatchSender
 from venire.transport.messaging import MessageConnection, PeerError
 from venire.transport.revocation import RevocationSet
@@ -41,9 +41,6 @@ class SourceListener(Protocol):
     def handle_tenants_proof(self, proof: feed.TenantsProof) -> None: ...
 
     def handle_link_command(self, command: local.LinkCommand) -> None: ...
-
-    def find_unbound_keys(self, request_keys: Collection[bytes]) -> set[bytes]:
-        """Return those of `request_keys` that the gateway may still bind."""
 
 
 class Inbox:
@@ -107,9 +104,6 @@ class SourceConnection(MessageConnection[Any]):
             self.heartbeat = message
         elif isinstance(message, feed.BoundKeys):
             self._finish_lookup(message)
-        elif isinstance(message, FindUnboundKeys):
-            held_keys = inbox.listener.find_unbound_keys(message.request_keys)
-            self.send_message(UnboundKeys(tuple(sorted(held_keys))))
         elif isinstance(message, feed.TenantsProof):
             # An invalid one raises, which ends the connection and so bounds the pairings.
             inbox.listener.handle_tenants_proof(message)

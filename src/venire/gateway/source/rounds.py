@@ -39,7 +39,7 @@ from venire.protocol.entries import (
 )
 from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
 from venire.protocol.errors import VerificationError
-from venire.protocol.limits import MAX_RULES_VERSION
+from venire.protocol.limits import RULES_VERSION
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.policy import Genesis
 from venire.replica.messages import Announcement
@@ -216,11 +216,10 @@ class RemoteStore:
             sources.send_heartbeat(
                 feed.LightHeartbeat(
                     self.is_serving,
-                    MAX_RULES_VERSION,
+                    RULES_VERSION,
                     positions,
                     self._api_port,
                     supports_proofs=True,
-                    supports_queries=True,
                     served_model_ids=self.served_model_ids,
                     is_congested=self.is_congested,
                     gateway_round=self.lease.applied_round,

@@ -11,7 +11,6 @@ from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import messages
 from venire.log.etcd.layout import (
     CHECKSUM_KEY,
-    FENCE_KEY,
     MAX_BATCH_RECORD_COUNT,
     RECORD_KEY,
     REVISION_OFFSET,
@@ -24,7 +23,6 @@ from venire.log.etcd.local import LocalEtcd, RevisionRangeError
 from venire.log.etcd.maintenance import Maintenance
 from venire.log.etcd.subscription import Subscription
 from venire.log.messages import WriteId
-from venire.protocol.entries import changes_tenants
 from venire.runtime import run_together
 
 # etcd allows 128 operations in a transaction.
@@ -48,7 +46,6 @@ class EtcdBackend(Backend):
         self._etcd = LocalEtcd(config, context)
         self._maintenance = Maintenance(config, self._etcd)
         self._unused_writer_ids: list[bytes] = []
-        self._fence_version = 0
 
     async def run(self) -> None:
         await run_together(
@@ -67,8 +64,6 @@ class EtcdBackend(Backend):
         write_ids = [write.write_id for write in writes if write.write_id]
         records = [data for write in writes for data in write.records]
         request = self._build_transaction(records, has_writer=bool(write_ids))
-        if write_ids:
-            _compare_version(request, FENCE_KEY, self._fence_version)
         for write_id in write_ids:
             writer_key = WRITER_KEY_PREFIX + write_id.writer_id
             request.success.add().request_put.key = writer_key
@@ -83,8 +78,6 @@ class EtcdBackend(Backend):
             for _ in range(min(len(self._unused_writer_ids), _MAX_DELETION_COUNT)):
                 writer_key = WRITER_KEY_PREFIX + self._unused_writer_ids.pop()
                 request.success.add().request_delete_range.key = writer_key
-        if changes_tenants(records):
-            request.success.add().request_put.key = FENCE_KEY
         batch = encode_batch(records)
         for key, value in ((CHECKSUM_KEY, compute_checksum(batch)), (RECORD_KEY, batch)):
             put = request.success.add().request_put
@@ -92,30 +85,14 @@ class EtcdBackend(Backend):
         return request
 
     async def _apply_once(self, write_id: WriteId, request: Any) -> Any:
-        """Apply the transaction `request`, unless an earlier attempt with `write_id` has.
-
-        A paused etcd can propose a transaction long after its call has ended. The comparison of
-        FENCE_KEY makes it fail then if the operator has meanwhile erased a tenant.
-        """
+        """Apply the transaction `request`, unless an earlier attempt with `write_id` has."""
         writer_key = WRITER_KEY_PREFIX + write_id.writer_id
         request.success.add().request_put.key = writer_key
-        for key in (writer_key, FENCE_KEY):
-            request.failure.add().request_range.key = key
-        while True:
-            versions = {writer_key: write_id.sequence_number, FENCE_KEY: self._fence_version}
-            del request.compare[:]
-            for key, version in versions.items():
-                _compare_version(request, key, version)
-            response = await self._etcd.send_request(request)
-            if response.succeeded:
-                break
-            counter, fence_version = (
-                sum(item.version for item in result.response_range.kvs)
-                for result in response.responses
-            )
-            self._fence_version = max(self._fence_version, fence_version)
-            if counter > write_id.sequence_number:
-                break
+        request.failure.add().request_range.key = writer_key
+        _compare_version(request, writer_key, write_id.sequence_number)
+        response = await self._etcd.send_request(request)
+        if not response.succeeded:
+            counter = sum(item.version for item in response.responses[0].response_range.kvs)
             if counter < write_id.sequence_number:
                 # Without a reply, the client's call times out, and it takes a new writer ID.
                 raise TimeoutError(f"the counter of {write_id} was deleted")

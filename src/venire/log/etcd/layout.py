@@ -20,8 +20,6 @@ CHECKSUM_KEY: Final = b"venire/1/checksum"
 BATCH_KEY_RANGE: Final = {"key": CHECKSUM_KEY, "range_end": RECORD_KEY + b"\0"}
 # Followed by a writer ID. The version of such a key is the writer's next sequence number.
 WRITER_KEY_PREFIX: Final = b"venire/1/writer/"
-# Its version counts the batches that change the tenants. A write is conditional on that version.
-FENCE_KEY: Final = b"venire/1/tenants"
 # An empty store has revision 1 and each write adds one, so a batch's revision is its version
 # plus this. Foreign writes make that a lower bound: subscribers then skip some known records, and
 # a trim retains some more.

@@ -73,23 +73,12 @@ class KeySet:
         self._is_open = False
         # Whether the set has reached the ledger. Before version 4, it then stays a second behind.
         self.is_filled = False
-        self._activation_event, self._work_event = asyncio.Event(), asyncio.Event()
+        self._work_event = asyncio.Event()
         self._progress_event = asyncio.Event()
         self._lock = asyncio.Lock()
         ledger.get_keys_hash = lambda position: self.progress.keys_hashes[position]
-        if directory.exists() or self._is_required():
-            self.activate()
-
-    @property
-    def is_active(self) -> bool:
-        return self._activation_event.is_set()
-
-    def activate(self) -> None:
-        """Start the worker, and fill it from the stored entries."""
-        self._activation_event.set()
 
     async def run(self) -> None:
-        await self._activation_event.wait()
         await self.worker.start()
         await run_together(self.worker.wait_for_failure(), self._follow_ledger())
 
@@ -134,10 +123,10 @@ class KeySet:
         self._overlay.rewind(self._ledger.header.log_position)
 
     def handle_signed_round(self) -> None:
-        if self._is_required():
-            self.activate()
-            if len(self._overlay) >= 2 * _STEP_KEY_COUNT or self._find_next_checkpoint():
-                self._work_event.set()
+        if self._is_required() and (
+            len(self._overlay) >= 2 * _STEP_KEY_COUNT or self._find_next_checkpoint()
+        ):
+            self._work_event.set()
 
     async def find_bound_keys(self, request_keys: Sequence[bytes], position: int) -> set[bytes]:
         """Return those of `request_keys` that were bound through a position that is committed."""
@@ -189,7 +178,6 @@ class KeySet:
         return self._is_open and self.position >= self._ledger.header.log_position
 
     async def _wait_for_progress(self) -> None:
-        self.activate()
         self._work_event.set()
         self._progress_event.clear()
         await self._progress_event.wait()
