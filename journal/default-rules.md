@@ -26,7 +26,7 @@ nothing, so every "is no proof" test would have passed with any proof. They now 
 | Mechanism | Under version 3 until the switch |
 | --- | --- |
 | Tombstones and the query for unbound keys | The `DELETE` of an unbound ID gets 503. An upgraded gateway reports that it answers no query, so one of 0.4.0 assumes that it holds the key, and binds a tombstone. |
-| The gateway's fence and the log's | `admin erase` refuses. An upgraded archive reports no progress of an erasure, so the command of 0.4.0 cannot finish once those are half of them. |
+| The gateway's fence and the log's | `admin erase` refuses. An upgraded gateway reports no progress that the command of 0.4.0 can read, so that fails once all are upgraded. |
 | Usage witnesses | See below. |
 | Starting the key set on demand | It always runs. `policy upgrade` polls the status, and signs only once every set is filled, so an interruption leaves nothing behind. |
 
@@ -48,6 +48,13 @@ next record covers the position all the same.
 One case remains, for the minutes in which ledger gateways of both releases run: an upgraded gateway crashes, and one of 0.4.0 erases a whole batch that it has not counted.
 
 A report during a long scan now gets 503. Scanning backward from the end would not help, because a gateway that is down can have unpublished entries anywhere.
+
+## What `policy upgrade` and `admin erase` wait for
+
+The upgrade checked no log member, although the signers stop at the first record of an old one. A member's heartbeat now has its rules version.
+
+`admin erase` waited until every tenant's erasure was complete. A sweep now reports the latest cutoff that it has not reached, which names no tenant,
+so the command waits only for its own erasure and for later ones.
 
 ## Old nodes
 

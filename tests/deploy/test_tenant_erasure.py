@@ -6,6 +6,7 @@ import pytest
 from venire.deploy.errors import DeploymentError
 from venire.deploy.operator import OperatorDirectory
 from venire.deploy.tenants import TenantAdministrator
+from venire.protocol.api import SweepProgress
 from venire.protocol.entries import ChangeTenants
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.secret_file import read_secrets
@@ -31,7 +32,9 @@ def test_erasure_covers_requests_that_land_after_its_first_cutoff(tmp_path, monk
     def fetch_progress():
         """The sweeps advance by one round between two polls."""
         swept_rounds.append(len(swept_rounds))
-        return [SimpleNamespace(erased_round=swept_rounds[-1])]
+        # An earlier erasure never completes, and this one takes a further sweep.
+        cutoff_ms = 1_011 if swept_rounds[-1] <= header.round else 1_010
+        return [SimpleNamespace(sweep=SweepProgress(swept_rounds[-1], cutoff_ms))]
 
     operator, network = OperatorDirectory(tmp_path), MagicMock(network_id=bytes(32))
     operator.create_keys()
@@ -58,4 +61,4 @@ def test_erasure_covers_requests_that_land_after_its_first_cutoff(tmp_path, monk
     assert voided_keys == (keyring.derive_tenant_key(tenant.tenant_id),)
     assert tenant.erased_before_ms == first_time_ms + 1
     network.wait_out_leases.assert_called_once_with(header.round)
-    assert swept_rounds[-1] == header.round
+    assert swept_rounds[-1] == header.round + 1

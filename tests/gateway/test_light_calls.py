@@ -101,7 +101,7 @@ def test_progress_reports_the_erasures_of_the_ledger_gateways(cluster, light):
     backend = cluster.frontends[light.process]._backend
     body = await_result(cluster, light, backend.perform_operation(messages.GetProgress(), b""))
     tenants_round = cluster.gateways[light.process].tenant_directory.round
-    assert msgspec.json.decode(body)["erased_round"] == tenants_round > 0
+    assert msgspec.json.decode(body)["sweep"] == [tenants_round, 0] != [0, 0]
 
 
 def test_restarted_light_gateway_dials_the_latest_addresses(cluster, clients, light, monkeypatch):

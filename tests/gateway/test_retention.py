@@ -9,7 +9,7 @@ from tests.simulation.storage import LOG_NAME
 from tests.support.entries import build_binding
 from venire.archive.erasure import tenant_index, tenant_sweep
 from venire.protocol.authorization import sign_tenants
-from venire.protocol.entries import Erase, ErasureTarget, encode_record
+from venire.protocol.entries import Erase, ErasureTarget, decode_record, encode_record
 from venire.protocol.payloads import encode_mask
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import Tenant, encrypt_tenants
@@ -108,7 +108,8 @@ def erase_tenant(cluster, tenants, index, previous=None):
     ledger = archive.follower.ledger
     tenants[index].erased_before_ms, round_number = ledger.time_ms + 1, ledger.header.round
     store_tenants(cluster, tenants, previous)
-    return lambda: archive._eraser.erased_round > round_number
+    cutoff_ms = tenants[index].erased_before_ms
+    return lambda: archive._eraser.progress.covers_erasure(round_number + 1, cutoff_ms)
 
 
 @pytest.fixture
@@ -176,6 +177,20 @@ def test_long_erasure_delays_no_retention(use_small_chunks, monkeypatch, request
     assert not is_erased() and not read_erased_mask(cluster, positions[-1])
     assert cluster.loop.run_until(is_erased, timeout_s=60)
     assert {read_erased_mask(cluster, position) for position in positions} == {0b01}
+
+
+def test_erasure_does_not_wait_for_an_earlier_one(use_small_chunks, monkeypatch, cluster):
+    tenants = create_tenants([None, None, None])
+    positions = bind_history(cluster, tenants, payload_count=248)
+    position = bind_requests(cluster, tenants[2:])
+    cluster.loop.run_for(4)
+    monkeypatch.setattr(tenant_sweep, "_STEP_INTERVAL_S", 0.5)
+    is_first_erased = erase_tenant(cluster, tenants, 0)
+    entry = decode_record(cluster.log.records[-1].data)[0]
+    cluster.loop.run_for(1)
+    assert cluster.loop.run_until(erase_tenant(cluster, tenants, 2, entry), timeout_s=12)
+    assert read_erased_mask(cluster, position)
+    assert not is_first_erased() and not read_erased_mask(cluster, positions[-1])
 
 
 def test_index_forgets_a_batch_that_is_erased_after_its_chunk_has_ended(use_small_chunks, cluster):

@@ -19,7 +19,7 @@ from venire.feed import calls
 from venire.feed.errors import ForbiddenError
 from venire.feed.records import SharedRecords
 from venire.feed.tenant_directory import TenantDirectory
-from venire.feed.upgrades import has_voids
+from venire.protocol.api import SweepProgress
 from venire.replica.config import ReplicaConfig
 from venire.replica.pools import VerifierPools
 from venire.runtime import BackgroundTasks, run_until_first
@@ -58,7 +58,7 @@ class Archive:
             follower, RoundIndex(follower), self._takeover, self._reads, self._handle_call
         )
         self._local = LocalFeedConnection(parts)
-        self._feed = FeedServer(parts, self._local, self._get_erased_round)
+        self._feed = FeedServer(parts, self._local, self._get_sweep_progress)
         self._operations = LedgerOperations(
             follower, self._eraser, self._usage, self._tenant_directory
         )
@@ -106,12 +106,10 @@ class Archive:
             self._reads.handle_round(update)
             self._takeover.handle_round(update.completed)
 
-    def _get_erased_round(self) -> int | None:
+    def _get_sweep_progress(self) -> SweepProgress | None:
         """Without a lease, an archive cannot erase, so the operator does not wait for it."""
-        if not has_voids(self.follower.signed_header):
-            return 0  # An erasure cannot complete, because it would omit the unbound requests.
         can_erase = self.follower.lease.is_valid() and not self.follower.is_backfilling()
-        return self._eraser.erased_round if can_erase else None
+        return self._eraser.progress if can_erase else None
 
     def _handle_call(
         self, caller: calls.Caller, call: calls.Read | calls.Cancel | calls.Perform

@@ -5,16 +5,20 @@ from collections.abc import Callable
 from venire.archive.feed_connection import FeedConnection, FeedParts, PeerFeedConnection
 from venire.feed import messages as feed
 from venire.feed.interface import RoundUpdate
+from venire.protocol.api import SweepProgress
 from venire.runtime import run_together, sleep_aligned
 
 
 class FeedServer:
     def __init__(
-        self, parts: FeedParts, local: FeedConnection, get_erased_round: Callable[[], int | None]
+        self,
+        parts: FeedParts,
+        local: FeedConnection,
+        get_sweep_progress: Callable[[], SweepProgress | None],
     ) -> None:
         self._parts = parts
         self._follower = parts.follower
-        self._get_erased_round = get_erased_round
+        self._get_sweep_progress = get_sweep_progress
         self.connections = {local.name: local}  # By gateway.
 
     def handle_round(self, update: RoundUpdate) -> None:
@@ -57,7 +61,7 @@ class FeedServer:
                 follower.find_peer_errors(),
                 follower.get_outcome_counts(),
                 supports_lookups=True,
-                erased_round=self._get_erased_round(),
+                sweep=self._get_sweep_progress(),
                 api_ports=follower.get_api_ports(),
                 disk_forecasts_s=follower.get_disk_forecasts(),
                 has_hung_child=not (pools.beacon.is_responsive() and pools.general.is_responsive()),

@@ -121,22 +121,23 @@ class TenantAdministrator:
         if not has_voids(network.fetch_latest_header()):
             raise DeploymentError(NO_VOIDS_DETAIL)
 
-        def advance_cutoff(tenants: list[Tenant]) -> None:
+        def advance_cutoff(tenants: list[Tenant]) -> int:
             tenant = _get_tenant(tenants, tenant_name)
             time_ms = network.fetch_latest_header().time_ms
             tenant.erased_before_ms = max(tenant.erased_before_ms, time_ms + 1)
+            return time_ms + 1
 
         # The second cutoff covers each request that precedes the first entry, which voids the rest.
         self._edit_tenants(advance_cutoff, waits_for_leases=False, voided_name=tenant_name)
         # The final wait for the leases is for a later round, so it covers these.
-        _, tenants_round = self._edit_tenants(advance_cutoff, waits_for_leases=False)
+        cutoff_ms, tenants_round = self._edit_tenants(advance_cutoff, waits_for_leases=False)
         while True:
-            reports = [item for item in network.fetch_progress() if item.erased_round is not None]
+            reports = [item.sweep for item in network.fetch_progress() if item.sweep]
             if not reports:
                 raise DeploymentError(
                     "no gateway with a ledger reports the erasure's progress; repeat the command"
                 )
-            complete_count = sum((item.erased_round or 0) >= tenants_round for item in reports)
+            complete_count = sum(item.covers_erasure(tenants_round, cutoff_ms) for item in reports)
             if 2 * complete_count > len(reports):
                 break
             time.sleep(_POLL_INTERVAL_S)

@@ -8,6 +8,7 @@ from venire.feed.calls import Cancel, Perform, Read, Results
 from venire.feed.interface import OutcomeCounts
 from venire.ledger.ledger import SettledLeaf
 from venire.ledger.schema import SharedRecord
+from venire.protocol.api import SweepProgress
 from venire.protocol.encoding import Hash, Uint
 from venire.protocol.entries import ChangeTenants, LoggedEntry, PublicRound
 from venire.protocol.epochs import EpochRecord
@@ -84,13 +85,14 @@ class LedgerHeartbeat(Message, frozen=True):
     outcome_counts: OutcomeCounts | None = None
     # Release 0.4.0 needs it to be true. Only an earlier release omits it.
     supports_lookups: bool = False
-    erased_round: Uint | None = None  # As in `GatewayProgress`.
+    unused: Uint | None = None  # Keeps the positions of the later fields.
     api_ports: dict[str, Uint] = field(default_factory=dict)
     has_hung_child: bool = False  # One of the archive's verifier processes does not respond.
     disk_forecasts_s: dict[str, Uint] = field(default_factory=dict)  # As in `Status`, by name.
     # That of the signers' latest proposal. It is known before a catch-up ends, but not verified.
     proposed_rules_version: Uint = 0
     is_backfilling: bool = False  # It answers 503 for the IDs before its checkpoint.
+    sweep: SweepProgress | None = None
 
 
 class FeedRound(Message, frozen=True, kw_only=True):

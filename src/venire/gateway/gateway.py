@@ -46,7 +46,7 @@ from venire.gateway.source.connection import ArchiveConnection, SourceConnection
 from venire.gateway.source.rounds import RemoteStore
 from venire.gateway.source.selection import Sources
 from venire.gateway.usage_publisher import UsagePublisher
-from venire.protocol.api import GatewayProgress
+from venire.protocol.api import GatewayProgress, SweepProgress
 from venire.protocol.entries import Accept
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
@@ -190,18 +190,23 @@ class Gateway:
         elif self._archive and self._archive.is_live():
             self._archive.send_message(RelayReport(frame, names))
 
-    def _get_erased_round(self) -> int | None:
+    def _get_sweep_progress(self) -> SweepProgress | None:
         """Return what its own archive has reached, or else a majority of those that report one."""
         sources = [self._archive] if self._archive else self._sources.list_live_connections()
-        reports = (source.heartbeat.erased_round for source in sources)
-        rounds = [number for number in reports if number is not None]
-        return median_low(rounds) if rounds else None
+        reports = [source.heartbeat.sweep for source in sources if source.heartbeat.sweep]
+        if not reports:
+            return None
+        round_number = median_low(report.round for report in reports)
+        cutoffs_ms = sorted(
+            item.incomplete_cutoff_ms for item in reports if item.round >= round_number
+        )
+        return SweepProgress(round_number, cutoffs_ms[len(reports) // 2])
 
     def _get_progress(self) -> GatewayProgress:
         return GatewayProgress(
             name=self.store.name,
             round=self._confirmed_round,
-            erased_round=self._get_erased_round(),
+            sweep=self._get_sweep_progress(),
         )
 
     async def _run_parts(self, *coroutines: Coroutine[Any, Any, None]) -> None:

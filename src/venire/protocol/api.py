@@ -111,12 +111,23 @@ class AppliedEntry(Struct, frozen=True):
     round: int
 
 
+class SweepProgress(Struct, frozen=True, array_like=True):
+    """Of the tenants as of `round`, each erasure with a later cutoff than this one is complete."""
+
+    round: Uint
+    incomplete_cutoff_ms: Uint  # 0 if all are complete.
+
+    def covers_erasure(self, round_number: int, cutoff_ms: int) -> bool:
+        return self.round >= round_number and self.incomplete_cutoff_ms < cutoff_ms
+
+
 class GatewayProgress(Struct, frozen=True, kw_only=True):
     name: str
     # No process of the gateway serves stored data or accepts API keys as of an earlier round.
     round: Uint
-    # The latest `ChangeTenants` whose erasures are complete, by its round. None without a ledger.
-    erased_round: Uint | None
+    sweep: SweepProgress | None = None  # None if no archive of the gateway can erase.
+    # Always None here, so that the `admin erase` of 0.4.0, which voids nothing, cannot succeed.
+    erased_round: Uint | None = None
 
 
 class StoredTenants(Struct, frozen=True):

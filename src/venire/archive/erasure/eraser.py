@@ -16,6 +16,7 @@ from venire.feed.errors import UnavailableError, UnknownRequestError
 from venire.feed.tenant_directory import TenantDirectory
 from venire.ledger.ledger import Ledger
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, RecordTooLargeError
+from venire.protocol.api import SweepProgress
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import (
     Accept,
@@ -80,8 +81,7 @@ class Eraser:
         self._ledger = follower.ledger
         self._keyring = keyring
         self._tenant_index = TenantIndex(follower.ledger, keyring)
-        # The round of the latest `ChangeTenants` whose every `erased_before_ms` has been swept.
-        self.erased_round = 0
+        self.progress = SweepProgress(0, 0)
         # A hostile gateway can append any number, so each is tried only once.
         self._unreadable_positions: set[int] = set()
         # The task that erases the next group of single requests, and their masks by position.
@@ -154,8 +154,7 @@ class Eraser:
                         self._ledger, directory.tenants, round_ages, self._tenant_index
                     )
                     is_leading = await self._run_sweep(sweep, directory, is_leading=is_leading)
-                    if sweep.covers_all_cutoffs():
-                        self.erased_round = round_number
+                    self.progress = SweepProgress(round_number, sweep.find_incomplete_cutoff_ms())
                     has_remainder = sweep.has_remainder
 
     async def _run_sweep(

@@ -73,13 +73,15 @@ class TenantSweep:
                 if times_ms := range(erased_ms or 0, before_ms):
                     self._times_ms[tenant.tenant_id] = times_ms
 
-    def covers_all_cutoffs(self) -> bool:
-        """Return whether `scan_masks` has reached every tenant's `erased_before_ms`."""
-        return all(
+    def find_incomplete_cutoff_ms(self) -> int:
+        """Return the latest `erased_before_ms` that `scan_masks` has not reached, or 0."""
+        cutoffs_ms = (
             tenant.erased_before_ms
-            <= self._times_ms.get(tenant.tenant_id, range(self._time_ms)).stop
             for tenant in self._tenants
+            if tenant.erased_before_ms
+            > self._times_ms.get(tenant.tenant_id, range(self._time_ms)).stop
         )
+        return max(cutoffs_ms, default=0)
 
     def has_same_settings(self, tenants: Sequence[Tenant]) -> bool:
         """Compare only what this sweep depends on, so that other changes do not restart it."""
