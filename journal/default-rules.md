@@ -49,6 +49,15 @@ One case remains, for the minutes in which ledger gateways of both releases run:
 
 A report during a long scan now gets 503. Scanning backward from the end would not help, because a gateway that is down can have unpublished entries anywhere.
 
+## Usage and pruning
+
+An independent check found two bugs once pruning deleted whole rounds. A gateway that crashed with unpublished usage, and returned with an empty disk
+after a prune, billed 4 of 9 requests at every archive. And the rows of a retired gateway stopped the deletion for good.
+
+An archive now refuses a prune that covers unpublished usage, and publishes what a retired gateway has left. Each such record includes the previous one, and only the
+one with the highest position counts, so concurrent writers count nothing twice. Publishing for a gateway that is merely silent would need no operator, but
+one hostile gateway could then hide the counts of all others.
+
 ## What `policy upgrade` and `admin erase` wait for
 
 The upgrade checked no log member, although the signers stop at the first record of an old one. A member's heartbeat now has its rules version.
@@ -68,5 +77,4 @@ readers took turns, so each always got the same delay, and one never saw the sho
 
 ## What remains
 
-- A retired gateway's last unpublished counts, of at most 10 s, stay in each archive's own rows. No gateway may write another's record.
 - A `DELETE` of an unbound ID always appends a void, and takes 5 s while a gateway is down.

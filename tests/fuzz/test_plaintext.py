@@ -21,7 +21,13 @@ from tests.simulation.clients import TENANT
 from tests.support.entries import build_binding
 from tests.support.keyrings import encrypt_items
 from venire.feed.calls import GetUsage
-from venire.feed.records import BucketSnapshot, RateRecord, TokenHold, UsageRecord
+from venire.feed.records import (
+    BucketSnapshot,
+    RateRecord,
+    RetiredUsageRecord,
+    TokenHold,
+    UsageRecord,
+)
 from venire.protocol.entries import encode_record
 from venire.tenancy.compression import compress_item
 from venire.tenancy.keyring import Keyring
@@ -42,6 +48,7 @@ RECORDS = (
     UsageRecord(
         "2030-01", {TENANT.tenant_id: (1, 2)}, 3, {"gateway-1": {TENANT.tenant_id: (4, 5)}}
     ),
+    RetiredUsageRecord("retired", "2030-01", 3, {"gateway-1": {TENANT.tenant_id: (1, 2)}}),
     TenantsRecord("gateway-1", [FileTenant("a", TENANT.tenant_id, [], requests_per_minute=600)]),
 )
 

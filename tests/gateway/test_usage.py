@@ -24,7 +24,7 @@ from venire.archive.usage import UsageMeter, compute_shard
 from venire.archive.usage_counter import UnpublishedUsage
 from venire.feed.calls import ApplyEntry, GetUsage
 from venire.feed.errors import PrunedError, UnavailableError
-from venire.feed.records import SharedRecords, UsageRecord, derive_usage_key
+from venire.feed.records import RetiredUsageRecord, SharedRecords, UsageRecord, derive_usage_key
 from venire.protocol.entries import PutRecord
 from venire.tenancy.keyring import Keyring
 
@@ -319,8 +319,8 @@ def test_accept_is_erased_only_once_its_usage_is_published(network, is_upgraded,
         assert read_totals(cluster, name)[0] == first_count + 1
 
 
-@pytest.mark.parametrize("network", [3], indirect=True)
-def test_accept_is_pruned_only_once_its_usage_is_published(network):
+@with_both_rules
+def test_request_is_pruned_only_once_its_usage_is_published(network):
     def submit_policy():
         task = other.process.start_task(perform_operation(ApplyEntry(entry), False))
         assert cluster.loop.run_until(task.done, timeout_s=10)
@@ -333,11 +333,57 @@ def test_accept_is_pruned_only_once_its_usage_is_published(network):
     owner.process.crash()
     fields = build_pruning_fields(cluster.read_header())
     entry = cluster.keys.sign_policy(replace(cluster.keys.genesis.policy, sequence=1, **fields))
-    cluster.loop.run_for(11)
+    cluster.loop.run_for(21)
     assert isinstance(submit_policy(), UnavailableError)
+    status = other.process.context.run(
+        cluster.archives[other.process]._operations._describe_network
+    )
+    assert status.prunable_round < fields["pruned_round"]
     cluster.start_machine(owner)
     cluster.loop.run_for(15)
     assert submit_policy() is None
+
+
+@pytest.mark.parametrize("name", ["gateway-0", "gateway-2"])
+def test_gateway_that_is_retired_and_listed_again_counts_each_request_once(network, name):
+    cluster, clients = network
+    first_count, machine = read_request_count(cluster), cluster.machines[name]
+    policy = cluster.keys.genesis.policy
+    assert call_gateway(clients, machine, "id", "text").has_outcome()
+    machine.process.crash()
+    change_policy(cluster, gateways=tuple(spec for spec in policy.gateways if spec.name != name))
+    assert read_request_count(cluster) == first_count + 1
+    assert any(f"{name} via" in key for key in read_usage(cluster, "gateway-1")[0].by_gateway)
+    append_entry(cluster, cluster.keys.sign_policy(replace(policy, sequence=2)))
+    assert read_request_count(cluster) == first_count + 1
+    cluster.start_machine(machine)
+    cluster.loop.run_for(10)
+    assert call_gateway(clients, machine, "other", "text").has_outcome()
+    assert read_request_count(cluster) == first_count + 2
+
+
+def put_retired_usage(cluster, writer, gateway, request_count):
+    keyring, month = (
+        Keyring(cluster.keys.gateway_secret, bytes),
+        read_usage(cluster, writer)[0].month,
+    )
+    record = RetiredUsageRecord(
+        gateway, month, 2**40, {"gateway-2": {TENANT.tenant_id: (request_count, 0)}}
+    )
+    value = keyring.encrypt_record(encode(record))
+    append_entry(cluster, PutRecord(gateway=writer, key=bytes(32), version=1, value=value))
+
+
+def test_gateway_can_falsify_only_the_remainder_of_a_retired_one_and_under_its_own_name(network):
+    cluster, clients = network
+    first_count = read_request_count(cluster)
+    put_retired_usage(cluster, "gateway-1", "gateway-0", 7)
+    assert call_gateway(clients, cluster.machines["gateway-0"], "id", "text").has_outcome()
+    assert read_request_count(cluster) == first_count + 1
+    change_policy(cluster, gateways=cluster.keys.genesis.policy.gateways[1:])
+    assert read_request_count(cluster) == first_count + 8
+    by_gateway = read_usage(cluster, "gateway-1")[0].by_gateway
+    assert by_gateway["gateway-0 via gateway-2 via gateway-1"] == (7, 0)
 
 
 def test_counts_of_witnesses_that_release_0_4_0_stored_are_kept(network):

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.gateway.test_tenant_directory import FIRST, store_tenant
+from tests.gateway.test_usage import read_totals
 from tests.keys.networks import start_network
 from tests.keys.test_binding import get_follower
 from tests.keys.test_checkpoints import block_backfill, block_fallback
@@ -263,3 +264,19 @@ def test_store_of_version_1_keeps_no_row_of_its_pruned_rounds(tmp_path):
         assert ledger.header == log.ledger.header and ledger.tables.outcomes.list_keys() == []
         assert list(map(int.from_bytes, tables.rounds.list_keys())) == [0, *range(80, 91)]
         assert tables.payloads.list_keys() == tables.settled_commits.list_keys() == []
+
+
+def test_usage_of_a_retired_gateway_outlasts_its_pruned_rounds():
+    with start_network(gateway_count=4) as network:
+        network.loop.run_for(11)
+        first_count, _ = read_totals(network.cluster, "gateway-1")
+        network.certify_requests([f"unpublished-{index}" for index in range(5)], "gateway-3")
+        network.machines["gateway-3"].process.crash()
+        change_policy(network, gateways=network.cluster.keys.genesis.policy.gateways[:3])
+        prune_history(network)
+        network.loop.run_for(11)
+        network.replace_disk("gateway-0")
+        network.loop.run_for(15)
+        assert network.read_history_start("gateway-0").is_replicated
+        for name in ARCHIVES:
+            assert read_totals(network.cluster, name)[0] == first_count + 5 + len(OLD_IDS) + 1

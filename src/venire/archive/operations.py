@@ -17,12 +17,13 @@ from venire.feed.read_limits import ReadLimits
 from venire.feed.tenant_directory import TenantDirectory
 from venire.feed.upgrades import NO_VOIDS_DETAIL, OLD_RULES_DETAIL, has_old_rules, has_voids
 from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
-from venire.protocol.entries import ChangePolicy
 from venire.protocol.limits import SECURITY_BITS, SEGMENT_COUNT
 from venire.replica.metrics import register_replica_metrics
 from venire.transport.tls import TlsError
 
 _YEARLY_RISK_BUDGET: Final = 1e-6
+# Younger usage is published while the operator's command repeats its entry.
+_OVERDUE_USAGE_AGE_MS: Final = 20_000
 
 
 class LedgerOperations:
@@ -93,9 +94,7 @@ class LedgerOperations:
             case messages.ApplyEntry():
                 async with cpu_slice:
                     check_operator_signature(self._follower.ledger, operation.entry)
-                    if isinstance(operation.entry, ChangePolicy):
-                        self._check_pruning(operation.entry.policy.pruned_round)
-                return await apply_operator_entry(self._follower, operation.entry)
+                return await apply_operator_entry(self._follower, self._usage, operation.entry)
 
     def _require_later_rules(self) -> None:
         if has_old_rules(self._follower.get_epoch().policy):
@@ -103,14 +102,6 @@ class LedgerOperations:
             if not self._follower.is_current():
                 raise UnavailableError("the gateway is catching up")
             raise ConflictError(OLD_RULES_DETAIL)
-
-    def _check_pruning(self, pruned_round: int) -> None:
-        ledger = self._follower.ledger
-        if (
-            ledger.membership.get_latest_policy().pruned_round < pruned_round <= ledger.header.round
-            and (row := ledger.tables.rounds.get(pruned_round))
-        ):
-            self._usage.require_prunable_payloads(row.header.log_position)
 
     async def _erase_request(self, operation: messages.EraseRequest) -> bytes:
         await self._follower.wait_for_barrier()
@@ -169,10 +160,14 @@ class LedgerOperations:
 
     def _find_prunable_round(self) -> int:
         ledger, header = self._follower.ledger, self._follower.signed_header
-        pending_position = ledger.requests.get_oldest_pending_position()
-        if pending_position is None:
-            return header.round
-        return find_round(self._follower.ledger, pending_position) - 1
+        positions = [ledger.requests.get_oldest_pending_position()]
+        usage_position = self._usage.find_unpublished_position()
+        if ledger.get_pruned_position() < usage_position <= header.log_position:
+            time_ms = ledger.get_header(find_round(ledger, usage_position)).time_ms
+            if time_ms + _OVERDUE_USAGE_AGE_MS < header.time_ms:
+                positions.append(usage_position)
+        position = min(filter(None, positions), default=None)
+        return header.round if position is None else find_round(ledger, position) - 1
 
     def _merge_revocations(self, pem: str) -> StoredRevocations:
         revocations = self._follower.peers.revocations

@@ -1,6 +1,7 @@
 """Appends entries that the operator has signed."""
 
 from venire.archive.follower import Follower
+from venire.archive.usage import UsageMeter
 from venire.feed.errors import ConflictError, ForbiddenError, UnavailableError
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import TENANTS_RECORD_KEY
@@ -18,7 +19,9 @@ def check_operator_signature(ledger: Ledger, entry: OperatorEntry) -> None:
         raise ForbiddenError("the entry is not signed by this network's operator key")
 
 
-async def apply_operator_entry(follower: Follower, entry: OperatorEntry) -> AppliedEntry:
+async def apply_operator_entry(
+    follower: Follower, usage: UsageMeter, entry: OperatorEntry
+) -> AppliedEntry:
     """`entry` has passed `check_operator_signature`."""
     ledger = follower.ledger
     # Anyone can replay an entry from the public log, which must not cost an append.
@@ -28,6 +31,8 @@ async def apply_operator_entry(follower: Follower, entry: OperatorEntry) -> Appl
         if list_signature_checks(ledger, entry) is not None:
             if isinstance(entry, Issue) and (error := ledger.membership.find_reissue_error(entry)):
                 raise ConflictError(error)
+            if isinstance(entry, ChangePolicy):
+                _check_pruning(follower, usage, entry.policy.pruned_round)
             await follower.append_entry(entry)
             await follower.wait_for_barrier()
     if isinstance(entry, ChangeTenants):
@@ -44,6 +49,15 @@ async def apply_operator_entry(follower: Follower, entry: OperatorEntry) -> Appl
     ):
         raise ConflictError(error)
     raise UnavailableError("the log did not confirm the entry; submit it again")
+
+
+def _check_pruning(follower: Follower, usage: UsageMeter, pruned_round: int) -> None:
+    """An archive that skips the pruned rounds cannot count their requests."""
+    ledger = follower.ledger
+    if pruned_round > ledger.membership.get_latest_policy().pruned_round:
+        follower.require_history()
+        if usage.find_unpublished_position() <= ledger.get_header(pruned_round).log_position:
+            raise UnavailableError(f"the usage through {pruned_round=} is not published yet")
 
 
 def _is_superseded(ledger: Ledger, entry: OperatorEntry) -> bool:

@@ -10,6 +10,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.archive.follower import Follower
+from venire.archive.retired_usage import RetiredUsage
 from venire.archive.usage_counter import EntryUsage, Totals, UnpublishedUsage, add_totals
 from venire.feed.errors import UnavailableError
 from venire.feed.interface import RoundUpdate
@@ -21,13 +22,16 @@ from venire.feed.records import (
     derive_usage_key,
 )
 from venire.feed.upgrades import UNPUBLISHED_USAGE_DETAIL
+from venire.log.interface import RecordTooLargeError
 from venire.protocol.api import MonthlyUsage, UsageReport
+from venire.runtime import run_together
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import Tenant
 
 # The scan of a whole history can take hours, and most of its entries are already published.
 _SCAN_TIMEOUT_S: Final = 5.0
 _PUBLICATION_TIMEOUT_S: Final = 15.0
+_RETIRED_INTERVAL_S: Final = 5.0
 # The log keeps every version of a record, so each holds only a part of the tenants.
 _SHARD_COUNT: Final = 16
 
@@ -43,13 +47,41 @@ class UsageMeter:
         self._follower = follower
         self._records = SharedRecords(follower, keyring)
         self._keys: dict[tuple[str, str, int], bytes] = {}
-        self._unpublished = UnpublishedUsage(follower, keyring, self._is_published)
+        self._retired = RetiredUsage(follower, self._records)
+        self._unpublished = UnpublishedUsage(follower, keyring, self._is_obsolete)
 
     def handle_round(self, update: RoundUpdate) -> None:
+        self._records.handle_round(update)
         self._unpublished.handle_round(update)
 
     async def run(self) -> None:
-        await self._unpublished.run()
+        await run_together(self._unpublished.run(), self._publish_retired_usage())
+
+    async def _publish_retired_usage(self) -> None:
+        while True:
+            await asyncio.sleep(_RETIRED_INTERVAL_S)
+            if not self._follower.can_write() or self._follower.is_backfilling():
+                continue
+            rows = [
+                (position, row)
+                for position, row in self._unpublished.rows.items()
+                if position <= self._unpublished.position
+                and self._retired.is_retired(row.gateway)
+                and not self._is_published(position, row)
+            ]
+            if rows:
+                await self._publish_first_month(rows)
+
+    async def _publish_first_month(self, rows: list[tuple[int, EntryUsage]]) -> None:
+        """Only one write follows from `rows`, because another archive may publish meanwhile."""
+        key, totals, last_position = (rows[0][1].gateway, rows[0][1].month), Totals[bytes](), 0
+        for position, row in rows:
+            if (row.gateway, row.month) == key:
+                tenant_ids = self._iterate_unpublished_tenants(position, row)
+                add_totals(totals, {tenant_id: row.totals[tenant_id] for tenant_id in tenant_ids})
+                last_position = max(last_position, position)
+        with suppress(UnavailableError, RecordTooLargeError):
+            await self._retired.publish_totals(*key, totals, position=last_position)
 
     async def wait_for_scan(self) -> None:
         """Raise UnavailableError if a report could still omit unpublished usage."""
@@ -61,18 +93,21 @@ class UsageMeter:
 
         An `Accept` has its billing data in its payload, which a catch-up omits once it is erased.
         """
-        if any(map(self._unpublished.needs_payload, positions)):
+        if any(map(self._needs_payload, positions)):
             raise UnavailableError(UNPUBLISHED_USAGE_DETAIL)
 
-    def require_prunable_payloads(self, last_position: int) -> None:
-        positions = (position for position in self._unpublished.rows if position <= last_position)
-        self.require_erasable_payloads(positions)
+    def find_unpublished_position(self) -> int:
+        """Return the first log position whose usage may be unpublished."""
+        rows = self._unpublished.rows.items()
+        positions = [position for position, row in rows if not self._is_published(position, row)]
+        return min([*positions, self._unpublished.position + 1])
 
     async def wait_for_erasable_payloads(self, positions: Iterable[int]) -> None:
         """Like `require_erasable_payloads`, after a wait for the gateways' next publications."""
-        needs_payload = self._unpublished.needs_payload
-        positions = list(filter(needs_payload, positions))
-        await self._wait_while(lambda: any(map(needs_payload, positions)), _PUBLICATION_TIMEOUT_S)
+        positions = list(filter(self._needs_payload, positions))
+        await self._wait_while(
+            lambda: any(map(self._needs_payload, positions)), _PUBLICATION_TIMEOUT_S
+        )
         self.require_erasable_payloads(positions)
 
     async def _wait_while(self, predicate: Callable[[], bool], timeout_s: float) -> bool:
@@ -105,6 +140,9 @@ class UsageMeter:
 
         for row in rows:
             add_row(row, row.totals)
+        for position, row in self._retired.iterate_rows():
+            # A gateway that was listed again has published them itself.
+            add_row(row, self._iterate_later_tenants(position, row))
         for position, row in self._unpublished.rows.items():
             add_row(row, self._iterate_unpublished_tenants(position, row))
         return UsageReport(
@@ -157,6 +195,11 @@ class UsageMeter:
         return version, value if writer == gateway and isinstance(value, UsageRecord) else None
 
     def _iterate_unpublished_tenants(self, position: int, row: EntryUsage) -> Iterator[bytes]:
+        if position > self._retired.get_position(row.gateway, row.month):
+            yield from self._iterate_later_tenants(position, row)
+
+    def _iterate_later_tenants(self, position: int, row: EntryUsage) -> Iterator[bytes]:
+        """Yield those for which the gateway's own record ends before `position`."""
         for tenant_id in row.totals:
             _, record = self._get_record(row.gateway, row.month, compute_shard(tenant_id))
             if record is None or record.position < position:
@@ -164,3 +207,13 @@ class UsageMeter:
 
     def _is_published(self, position: int, row: EntryUsage) -> bool:
         return not any(self._iterate_unpublished_tenants(position, row))
+
+    def _is_obsolete(self, position: int, row: EntryUsage) -> bool:
+        """A retired gateway may be listed again, and then publishes its unpruned rows itself."""
+        if position <= self._follower.ledger.get_pruned_position():
+            return self._is_published(position, row)
+        return not any(self._iterate_later_tenants(position, row))
+
+    def _needs_payload(self, position: int) -> bool:
+        row = self._unpublished.find_payload_row(position)
+        return row is not None and not self._is_published(position, row)

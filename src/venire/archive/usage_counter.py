@@ -74,12 +74,12 @@ class UnpublishedUsage:
     """
 
     def __init__(
-        self, follower: Follower, keyring: Keyring, is_published: Callable[[int, EntryUsage], bool]
+        self, follower: Follower, keyring: Keyring, is_obsolete: Callable[[int, EntryUsage], bool]
     ) -> None:
         self._follower = follower
         self._ledger = follower.ledger
         self._keyring = keyring
-        self._is_published = is_published
+        self._is_obsolete = is_obsolete
         # Every entry through this log position is counted, and some later ones.
         self.position = self._ledger.tables.cursors.get(USAGE_CURSOR) or 0
         self._header = self._ledger.header  # Of the latest round that was handled.
@@ -126,19 +126,14 @@ class UnpublishedUsage:
         """Return whether `scan_entries` has entries of a catch-up to count."""
         return self.position < self._catch_up_position
 
-    def needs_payload(self, position: int) -> bool:
-        """Return whether only the payload at `position` records usage that is unpublished."""
+    def find_payload_row(self, position: int) -> EntryUsage | None:
+        """Return the usage that only the payload at `position` records, unless it is obsolete."""
         if position <= self.position and position not in self.rows:
-            return False
+            return None
         logged = self._ledger.tables.entries.get(position)
         if logged is None or isinstance(logged.entry, Bind):
-            return False
-        row = self.rows.get(position) or count_bindings(self._ledger, self._keyring, logged)
-        return (
-            row is not None
-            and self._follower.get_epoch().policy.has_gateway(row.gateway)
-            and not self._is_published(position, row)
-        )
+            return None
+        return self.rows.get(position) or count_bindings(self._ledger, self._keyring, logged)
 
     async def run(self) -> None:
         budget, ledger = CpuBudget(), self._ledger
@@ -152,7 +147,7 @@ class UnpublishedUsage:
                 async with budget.acquire_slice(is_busy=bool(ledger.requests.pending)):
                     if self.scan_entries():
                         break
-            for position in [key for key, row in self.rows.items() if self._is_published(key, row)]:
+            for position in [key for key, row in self.rows.items() if self._is_obsolete(key, row)]:
                 del self.rows[position], ledger.tables.unpublished_usage[position]
                 self._unstored_positions.discard(position)
             self._store_rows()
@@ -163,7 +158,7 @@ class UnpublishedUsage:
         if position <= self.position or position in self.rows:
             return
         row = count_bindings(self._ledger, self._keyring, logged)
-        if row is None or self._is_published(position, row):
+        if row is None or self._is_obsolete(position, row):
             return
         self.rows[position] = row
         self._unstored_positions.add(position)

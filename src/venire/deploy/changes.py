@@ -428,7 +428,7 @@ class Administrator:
     def prune_answers(self, *, age_s: float) -> Policy:
         """Delete texts and outputs older than `age_s`.
 
-        Raise DeploymentError if a pending request limits the deletion to earlier rounds.
+        Raise DeploymentError if a pending request or unpublished usage limits the deletion.
         """
         network = self.network
         last_round = network.find_last_round_before(age_s, network.fetch_latest_header())
@@ -449,7 +449,8 @@ class Administrator:
         if policy.pruned_round < last_round:
             raise DeploymentError(
                 f"deleted only through round {policy.pruned_round} instead of {last_round}: "
-                "a later round has a pending request; repeat the command after its deadline"
+                "a later round has a pending request, or usage that a stopped gateway has not "
+                "published; repeat the command after its deadline, or start or retire that gateway"
             )
         return policy
 

@@ -9,7 +9,7 @@ import msgspec
 from venire.feed.errors import UnavailableError
 from venire.feed.interface import RecordStore, RoundUpdate
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
-from venire.protocol.encoding import Uint
+from venire.protocol.encoding import Name, Uint
 from venire.protocol.entries import PutRecord, derive_owner_prefix
 from venire.protocol.messages import Message
 from venire.tenancy.keyring import Keyring, Month, UnreadablePayloadError
@@ -70,7 +70,17 @@ class UsageRecord(Message, frozen=True, tag="usage/1"):
     )
 
 
-RecordValue: TypeAlias = TenantsRecord | RateRecord | UsageRecord
+class RetiredUsageRecord(Message, frozen=True, tag="retired-usage/1"):
+    """What the retired `gateway` bound in `month` through `position`, beyond its own records."""
+
+    gateway: Name
+    month: Month
+    position: Uint
+    # By the archive that counted them, and then as in `UsageRecord`.
+    witnessed_totals: dict[Name, dict[bytes, tuple[Uint, Uint]]]
+
+
+RecordValue: TypeAlias = TenantsRecord | RateRecord | UsageRecord | RetiredUsageRecord
 
 _DECODER: Final[msgspec.msgpack.Decoder[RecordValue]] = msgspec.msgpack.Decoder(RecordValue)
 

@@ -15,7 +15,7 @@ NO_VOIDS_DETAIL: Final = (
 )
 UNPUBLISHED_USAGE_DETAIL: Final = (
     "a request that was bound before `venire admin policy upgrade` can be erased only once its "
-    "gateway has published its usage, which a running gateway does every 10 s"
+    "usage is published, which takes up to 10 s if its gateway is running or retired"
 )
 OLD_PEER_DETAIL: Final = "runs release 0.3.0 or earlier; upgrade every process to 0.4.0 first"
 

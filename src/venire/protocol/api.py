@@ -225,7 +225,7 @@ class NetworkStatus(Struct, frozen=True, kw_only=True):
     eviction_count: int
     pending_count: int
     model_pending_counts: dict[str, int]  # By model ID in hex.
-    # The highest `pruned_round` that would delete no text of a pending request.
+    # The highest `pruned_round` that would delete no pending request and no overdue usage.
     prunable_round: int
     certified_count: int
     refused_count: int
