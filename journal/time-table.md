@@ -235,3 +235,6 @@ only 47%. The operator takes 3.1 of that, and 42 tasks against 34 explain 1.5.
 ## Rules version 4 at full size
 
 The questions: which process limits a small pool at 1,500,000 a minute, and the main job at 700,000? Does version 4 change the main job's table? And do fewer gateways shorten its queue?
+
+After the savings per task and per round: which rate holds a p99 of 1 s for 5 minutes, against 718f967 on the same machines? Do MiniLM and BERT-base reach 40% of their limits? And how soon do answers
+resume after a mass failure, when the exiting processes do not share the operator's cores?
