@@ -105,3 +105,44 @@ Two runs failed:
 
 - An earlier one certified all 5,700,000 too, but the kernel then killed a gateway for lack of memory, before the billing was read. I had left 4,000 nodes of another network running on that machine.
 - A million clauses on 4,000 nodes under the standard fault mix had reached 708,000 when my limit of 880 s ended the run. That 32-core machine's probe gave only 66,000 a minute, and the job's last samples were 54,000 to 56,000.
+
+## Resumption from a checkpoint
+
+That deal lost a quarter of its time because the second client verified and matched 1.9 million saved replies, and indexed all records, before it sent anything.
+
+| Option | Result |
+| --- | --- |
+| Submit the remaining records first, and verify meanwhile | Not built. Only the matching says which records remain, so it would pay for, and append to, an output that may be another job's. The verification would still take 0.3 CPU ms a reply from the network's machine |
+| Keep the checked copy of the input under a name | Not built. It would save the second reading, but leave the contracts' text in a hidden file after a kill |
+| A saved offset alone | Rejected earlier: it trusts a damaged output |
+| **A checkpoint with an HMAC** | The job reads the input again, hashes the output, and skips the rest if both digests match |
+
+The checkpoint states that the output's first bytes are the verified replies to the first records. Its HMAC, under the API key, covers the network, the requested model, the digest of the checked records
+and the SHA-256 of those bytes. So nobody without the key can make an edited output pass. It is written before each append, with the states before and after it, so a kill at any byte finds one that fits.
+It is not synced: after a power failure, or any mismatch, the job takes the old path. A refusal or an error ends the checkpoints, because the output is then no longer a prefix.
+
+The reading itself had to get faster, because both clients pay for it. The parent now passes raw blocks of 512 KiB instead of decoded lines, and the rows of the index are a stage of their own, which only a job with its own
+request IDs or without a usable checkpoint runs.
+
+| Zen 5, one run each | Result |
+| --- | --- |
+| 400,000 clauses, 12 nodes on the client's 8 cores | The first answer was saved 4.0 s after the first start, and 3.3 s after the second. 73% of the capacity, of which the client's own CPU time and 1,500 interactive requests a minute took their share |
+| 5.7 million, 32 cores, commit 512c4e89 | 14.4 s after each start. 13,200 to 14,000 a second, or 97% of the best probe, also across the gateway's kill. The machine's disk of 23 GB filled at 5.15 million, so that run has no total |
+| The replay of 500,000 on 8 cores | 24,258 a second for the whole job, 0.241 CPU ms each. The old path, for the finished job: 14,049 |
+
+The last row meets the aim of 20,000, but we did not run the older client on this CPU, so most of the step from 18,000 may be the CPU's. A CSV file is still parsed by the parent alone.
+
+## Memory, again
+
+The replay was too kind: plain HTTP, and whole responses at once. We gave it TLS, 1 s of delay and four shuffled parts per call, with the full window and 7 workers on 2 cores. One run each, PSS in MB:
+
+| Change | 100,000 records | 200,000 | Kept |
+| --- | --- | --- | --- |
+| None | 446 | 455 | |
+| A fixed `M_MMAP_THRESHOLD` and one arena | | 435 | No: 6% more CPU time |
+| Tasks hold their records compressed; a smaller SQLite cache and new workers after the matching | | 472 | Yes |
+| And `malloc_trim` before certifying | | 464 | Yes |
+| **And the workers are forked from one process** | **374** | | Yes |
+
+The guess that the parent's 78 MB were the window's records was wrong, and the two middle changes gain nothing measurable in a first run. They are for the old path, where the parent reached 126 MB while it verified;
+their gain there was not measured. Each worker held 28 MB of imported modules, which the forks now share.

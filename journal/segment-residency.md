@@ -72,3 +72,14 @@ extracted 16,384 code points at a time. The files are identical, byte for byte.
 | MiniLM-L6 | 766 MB | 286 MB |
 | DistilBERT | 1,227 MB | 349 MB |
 | BERT-base | 1,724 MB | 350 MB |
+
+## The last figures for mapped files
+
+The manual had these until nodes copied a segment into private memory instead, which adds about 9 ms from the page cache for 102 MB, and one copy per node.
+Sixty nodes with a limit of 200 MB, 12 of them dishonest, certified all 30 answers of the model of 640 MB. They peaked 142 MB above an idle 203 MB, and a gateway at 119 MB.
+
+| Tokens; median ms of a segment over 30 runs | Reading it | Resident | From the page cache | From the disk |
+| --- | --- | --- | --- | --- |
+| 8 | 40 | 8 | 18 | 50 |
+| 75 | 35 | 37 | 47 | 77 |
+| 512 | 42 | 216 | 227 | 263 |
