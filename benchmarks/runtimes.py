@@ -139,7 +139,11 @@ def main():
         samples = all_batches[-CALIBRATION_TEXT_COUNT:]
         inputs = [encode_batch(tokenizer, batch[:1]) for batch in samples]
         export_models(arguments.source, arguments.export_directory, inputs)
-    batches = all_batches[: max(arguments.count // BATCH_SIZE, 1)]
+    # Evenly spaced quantiles, because a few random lengths can have half of the true mean.
+    all_batches.sort(key=lambda batch: len(batch[0]))
+    count = max(arguments.count // BATCH_SIZE, 1)
+    ranks = (2 * np.arange(count) + 1) * len(all_batches) // (2 * count)
+    batches = [all_batches[rank] for rank in ranks]
 
     def run_engine(values):
         for segment_index in range(SEGMENT_COUNT):

@@ -150,8 +150,8 @@ class SegmentCache:
             self._trim_segments(0)
 
     def _trim_segments(self, max_size_bytes: float) -> None:
-        for segment in list(self._sizes):
-            if sum(self._sizes.values()) <= max_size_bytes:
+        while max_size_bytes < math.inf and sum(self._sizes.values()) > max(max_size_bytes, 0):
+            if (segment := next(iter(self._sizes), None)) is None:
                 break
             del self._sizes[segment]
             segment.release_pages()

@@ -3,6 +3,7 @@
 from functools import cache
 from typing import Any, Final, NamedTuple
 
+import numpy as np
 from numba import types
 
 from venire.model.kernels import matrices, quantization, states
@@ -26,7 +27,6 @@ class Dimensions(NamedTuple):
 class Embedding(NamedTuple):
     """The addresses of what stage 0 reads."""
 
-    words: int  # Only the rows that the tokens need.
     positions: int
     second_type: int
     norm: int
@@ -70,6 +70,8 @@ class PackedBlock(NamedTuple):
 # The passes over this many rows follow each other while the rows are in the L1 cache.
 CHUNK_ROW_COUNT: Final = 4
 TABLE: Final = types.Array(types.int64, 2, "C")
+WORDS: Final = types.Array(types.int8, 2, "C", readonly=True)
+MULTIPLIERS: Final = types.Array(types.uint16, 1, "C")
 INDICES: Final = types.Array(types.int64, 1, "C")
 
 
@@ -207,14 +209,15 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
         buffers: Buffers,
         row_starts: Tensor,
         embedding: Embedding,
-        tokens: Tensor,
-        second_starts: Tensor,
+        words: Tensor,
+        multipliers: Tensor,
+        indices: Tensor,
     ) -> None:
         """Replace `activation`, and leave the final `state`. A row of `blocks` is a `PackedBlock`.
 
-        Sequence `i` has the rows from `row_starts[i]` to `row_starts[i + 1]`. If `tokens` has rows,
-        they are the input instead: each is an index into `embedding.words`, and a multiplier.
-        The tokens of sequence `i` have the second type from its position `second_starts[i]` on.
+        Sequence `i` has the rows from `row_starts[i]` to `row_starts[i + 1]`. If `words` has rows,
+        the input is tokens instead. `indices` then has each sequence's first position of the second
+        type, followed by each token's index into `words` and `multipliers`.
         """
         width, first, sequence_count = dimensions.state_width, 0, len(row_starts) - 1
         while first < sequence_count:
@@ -224,15 +227,16 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
                 end += 1
             state, row_count = buffers.state + 2 * width * first_row, row_starts[end] - first_row
             activation = buffers.activation + dimensions.token_size_bytes * first_row
-            if len(tokens) == 0:
+            if len(words) == 0:
                 decode_state(activation, row_count, width, state)
-            for index in range(first, end if len(tokens) else first):
+            for index in range(first, end if len(words) else first):
                 for row in range(row_starts[index], row_starts[index + 1]):
                     position, values = row - row_starts[index], buffers.updates
-                    word = embedding.words + width * tokens[row, 0]
-                    scale_word(word, tokens[row, 1], width, values)
+                    word_index = indices[sequence_count + row]
+                    word = np.int64(words.ctypes.data) + width * word_index
+                    scale_word(word, multipliers[word_index], width, values)
                     add_values(embedding.positions + 2 * width * position, width, values)
-                    if position >= second_starts[index]:
+                    if position >= indices[index]:
                         add_values(embedding.second_type, width, values)
                     shape = 1, width, dimensions.channel_count
                     normalize_tokens(
@@ -246,5 +250,5 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
         types.NamedUniTuple(types.int64, len(record._fields), record)
         for record in (Dimensions, Buffers, Embedding)
     )
-    argument_types = dimensions_type, TABLE, buffers_type, INDICES, embedding_type, TABLE, INDICES
-    return compile_function(run_stacks, *argument_types)
+    argument_types = dimensions_type, TABLE, buffers_type, INDICES, embedding_type
+    return compile_function(run_stacks, *argument_types, WORDS, MULTIPLIERS, INDICES)

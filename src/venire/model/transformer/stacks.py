@@ -1,5 +1,6 @@
 """Runs an encoder's packed blocks on stacks: sequences whose tokens are the rows of one product."""
 
+import ctypes
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise
@@ -21,8 +22,7 @@ from venire.model.transformer.windows import TokenSequence
 # Sequences share one pass over the weights up to this many tokens. More gain nothing, and the
 # operands of a product would leave the L2 cache: journal/model-families.md.
 MAX_STACK_TOKEN_COUNT: Final = 256
-_NO_TOKENS: Final = np.empty((0, 2), np.int64)
-_NO_INDICES: Final = np.empty(0, np.int64)
+_NO_TOKENS: Final = np.empty((0, 0), np.int8), np.empty(0, np.uint16), np.empty(0, np.int64)
 
 
 class StackRunner:
@@ -46,7 +46,7 @@ class StackRunner:
             packed.tensors[name].ctypes.data if name in packed.tensors else 0
             for name in ("positions", "second_type", "embedding.norm")
         )
-        self._embedding = Embedding(0, *addresses)
+        self._embedding = Embedding(*addresses)
         blocks = [self._locate_block(index, source) for index in range(config.block_count)]
         self.block_table = np.array(blocks, np.int64)
 
@@ -69,22 +69,23 @@ class StackRunner:
         row_starts = list(accumulate(token_counts, initial=0))
         row_count, has_tokens = row_starts[-1], not isinstance(sources[0], bytes)
         if has_tokens:
-            words, *tokens = self._gather_tokens(cast("Sequence[TokenSequence]", sources))
+            tokens = self._gather_tokens(cast("Sequence[TokenSequence]", sources))
         # Rounding makes the layouts few.
         stack_row_count = max(min(row_count, dimensions.max_stack_row_count), *token_counts)
         stack_row_count = min(align_size(stack_row_count), dimensions.max_token_count)
         *offsets, total_size = lay_out_scratch(self._config, align_size(row_count), stack_row_count)
         scratch = np.empty(total_size + VECTOR_SIZE_BYTES, np.uint8)
-        start = align_size(origin := scratch.ctypes.data)
+        # With cold caches, NumPy's own `ctypes` takes several times as long.
+        start = align_size(origin := ctypes.addressof(ctypes.c_char.from_buffer(scratch.data)))
         buffers = Buffers(*[start + offset for offset in offsets])
         activations, size = scratch.data[buffers.activation - origin :], dimensions.token_size_bytes
         arguments = dimensions, blocks, buffers, np.array(row_starts)
         if has_tokens:
-            self._run_kernel(*arguments, self._embedding._replace(words=words.ctypes.data), *tokens)
+            self._run_kernel(*arguments, self._embedding, *tokens)
         else:
             for first, source in zip(row_starts, sources, strict=False):
                 activations[first * size : first * size + len(source)] = source  # type: ignore[assignment]
-            self._run_kernel(*arguments, self._embedding, _NO_TOKENS, _NO_INDICES)
+            self._run_kernel(*arguments, self._embedding, *_NO_TOKENS)
         if not has_head:
             return [
                 bytes(activations[first * size : end * size]) for first, end in pairwise(row_starts)
@@ -94,14 +95,17 @@ class StackRunner:
         return arithmetic.run_head(self._weights, state, row_starts)
 
     def _gather_tokens(self, sequences: Sequence[TokenSequence]) -> tuple[Tensor, Tensor, Tensor]:
-        """Return the distinct rows of the table of words, `tokens` and `second_starts`."""
+        """Return the kernel's `words`, `multipliers` and `indices`."""
         tensors = self._weights.tensors
-        token_ids = np.array([token_id for item in sequences for token_id in item.token_ids])
-        distinct_ids, indices = np.unique(token_ids, return_inverse=True)
-        tokens = np.empty((len(token_ids), 2), np.int64)
-        tokens[:, 0], tokens[:, 1:] = indices, tensors["word_multipliers"][token_ids]
+        rows: dict[int, int] = {}
+        indices = [rows.setdefault(key, len(rows)) for item in sequences for key in item.token_ids]
+        distinct_ids = np.array(list(rows))
         second_starts = [MAX_TOKEN_COUNT if start is None else start for _, start in sequences]
-        return np.ascontiguousarray(tensors["words"][distinct_ids]), tokens, np.array(second_starts)
+        return (
+            np.ascontiguousarray(tensors["words"][distinct_ids]),
+            tensors["word_multipliers"].take(distinct_ids),
+            np.array([*second_starts, *indices]),
+        )
 
     def _count_tokens(self, sources: Sequence[StageSource]) -> list[int]:
         size = self._dimensions.token_size_bytes
