@@ -7,6 +7,7 @@ from tests.simulation.clients import TENANT
 from tests.simulation.cluster import SimulatedCluster
 from tests.support.network import TENANT_ID
 from venire.archive.feed_connection import PeerFeedConnection
+from venire.archive.follower import Follower
 from venire.archive.takeover import Takeover
 from venire.feed.messages import FeedRound
 from venire.feed.records import SharedRecords
@@ -243,3 +244,20 @@ def test_record_version_beyond_the_integer_range_is_rejected(cluster, clients, m
     call_gateway(clients, light, "id", "text")
     assert light.process.is_alive
     assert clients.wait_for_service(timeout_s=15)
+
+
+@pytest.mark.parametrize(
+    ("lagging_names", "expected_name"),
+    [({"gateway-0"}, "gateway-1"), ({"gateway-0", "gateway-1"}, "gateway-0")],
+)
+def test_lagging_source_is_left_only_for_a_timely_one(
+    cluster, clients, monkeypatch, lagging_names, expected_name
+):
+    light = cluster.machines["gateway-2"]
+    assert call_gateway(clients, light, "first", "text").get_status() == "certified"
+    with monkeypatch.context() as patch:
+        patch.setattr(Follower, "is_lagging", lambda follower: follower.name in lagging_names)
+        cluster.loop.run_for(1)
+    assert call_gateway(clients, light, "second", "text").get_status() == "certified"
+    cluster.loop.run_for(1)
+    assert cluster.gateways[light.process]._sources.selected.name == expected_name

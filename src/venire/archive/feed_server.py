@@ -67,6 +67,7 @@ class FeedServer:
                 has_hung_child=not (pools.beacon.is_responsive() and pools.general.is_responsive()),
                 proposed_rules_version=follower.proposed_rules_version,
                 is_backfilling=follower.is_backfilling(),
+                is_lagging=follower.is_lagging(),
             )
             for connection in self.connections.values():
                 connection.send_heartbeat(heartbeat)

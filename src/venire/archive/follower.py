@@ -66,6 +66,8 @@ _MAX_BARRIER_GAP_S: Final = 0.1
 # Rounds can continue while log time stands still. It is stale once no second of it has passed for
 # this long, and a request that was bound then would look older than it is.
 _LOG_TIME_TIMEOUT_S: Final = 5.0
+# Beyond this age of its latest round, light gateways prefer an archive that is not as late.
+_MAX_LAG_MS: Final = 500
 
 
 class Follower(Replica):
@@ -104,6 +106,10 @@ class Follower(Replica):
     def is_current(self) -> bool:
         is_time_advancing = self._loop.time() - self._log_second_time_s < _LOG_TIME_TIMEOUT_S
         return super().is_current() and is_time_advancing
+
+    def is_lagging(self) -> bool:
+        """Return whether the latest round is old, because this archive or the beacon is slow."""
+        return self._log_clock.estimate_time_ms() - self.ledger.time_ms > _MAX_LAG_MS
 
     def can_write(self) -> bool:
         """Return whether this gateway may execute, count and erase requests."""

@@ -93,6 +93,7 @@ class LedgerHeartbeat(Message, frozen=True):
     proposed_rules_version: Uint = 0
     is_backfilling: bool = False  # It answers 503 for the IDs before its checkpoint.
     sweep: SweepProgress | None = None
+    is_lagging: bool = False  # Its rounds are late, though not yet by enough to end `is_current`.
 
 
 class FeedRound(Message, frozen=True, kw_only=True):

@@ -26,7 +26,7 @@ from venire.transport.revocation import RevocationSet
 
 logger = logging.getLogger(__name__)
 
-# A source that sent a false round, or under which nothing advanced, is chosen last for this long.
+# A source that sent a false round, that lagged or that stalled is chosen last for this long.
 _PENALTY_S: Final = 60.0
 # A silent archive of its own remains the source for as long as a stalled beacon is tolerated.
 _MAX_ARCHIVE_SILENT_INTERVAL_COUNT: Final = STALL_TIMEOUT_S / feed.HEARTBEAT_INTERVAL_S
@@ -45,6 +45,7 @@ class Sources(Inbox):
         self._dialers = DialerSet(self._dial_source)
         self._connections: dict[str, SourceConnection] = {}
         self._penalty_ends_s: dict[str, float] = {}
+        self._lag_interval_count = 0  # For which the source has lagged, and another has not.
         self.revocations = RevocationSet(config.tls.ca_path)
         self.latest_round = 0  # A new source continues after it.
         if archive:
@@ -115,12 +116,35 @@ class Sources(Inbox):
         light_names = [spec.name for spec in policy.gateways if not spec.has_ledger]
         offset = sum(name < self._config.name for name in light_names) % max(len(addresses), 1)
         names, now_s = [*addresses][offset:] + [*addresses][:offset], self._loop.time()
+        self._penalize_lagging_source(now_s)
         names.sort(key=lambda name: max(self._penalty_ends_s.get(name, 0), now_s))
         connections = list(filter(None, map(self._connections.get, names)))
-        connections.sort(key=lambda connection: connection.heartbeat.is_backfilling)
+        connections.sort(
+            key=lambda item: (
+                item.heartbeat.is_backfilling,
+                item.heartbeat.is_lagging and item is not self.selected,
+            )
+        )
         selected = next(filter(SourceConnection.is_usable, connections), None)
         call_target = selected or next(filter(SourceConnection.is_live, connections), None)
         return selected, call_target
+
+    def _penalize_lagging_source(self, now_s: float) -> None:
+        """Each archive states its own lag, so a hostile one cannot make another seem late."""
+        source = self.selected
+        if (
+            source
+            and source.heartbeat.is_lagging
+            and any(
+                item.is_complete() and not item.heartbeat.is_lagging
+                for item in self._connections.values()
+            )
+        ):
+            self._lag_interval_count += 1
+            if self._lag_interval_count > feed.MAX_SILENT_INTERVAL_COUNT:
+                self._penalty_ends_s[source.name] = now_s + _PENALTY_S
+        else:
+            self._lag_interval_count = 0
 
     async def _dial_source(self, name: str, address: str) -> None:
         def create_connection() -> SourceConnection:
