@@ -87,7 +87,9 @@ def drop_segments(packet, segment_count, loss_share):
     return parts[:lost_index] + later_parts
 
 
-def forward_packets(descriptor, counters, departure_times_s, sites, rates, partition_times_s):
+def forward_packets(
+    descriptor, counters, departure_times_s, sites, rates, partition_times_s, isolation_path
+):
     """Write each packet back to the device, which then delivers it, once it is due.
 
     `counters` holds the operator's egress in bytes, and the longest iteration in seconds.
@@ -106,6 +108,7 @@ def forward_packets(descriptor, counters, departure_times_s, sites, rates, parti
         previous_s, now_s = now_s, time.monotonic()
         counters[1] = max(counters[1], now_s - previous_s)
         cut_site = len(sites) - 1 if partition_times_s[0] <= now_s < partition_times_s[1] else None
+        is_isolated = isolation_path and isolation_path.exists()
         with suppress(BlockingIOError):
             while packet := os.read(descriptor, IP_OFFSET + 2**16):
                 payload_bytes = len(packet) - IP_OFFSET - HEADER_SIZE_BYTES
@@ -119,6 +122,8 @@ def forward_packets(descriptor, counters, departure_times_s, sites, rates, parti
                 if not is_from_node:
                     source = OPERATOR_INDEX
                     counters[0] += size_bytes
+                elif is_to_node and is_isolated:
+                    continue
                 elif is_to_node and max(source, destination) >= FIRST_SERVER_INDEX:
                     os.write(descriptor, packet)
                     continue
@@ -178,10 +183,18 @@ def configure_device():
     metavar="START END",
     help="Disconnect the last site between these seconds after the start.",
 )
+@click.option(
+    "--isolate-nodes-if",
+    "isolation_path",
+    type=Path,
+    help="While this file exists, no node reaches another, so all caches are lost.",
+)
 @click.option("--processes", "process_count", default=6)
 @click.option("--variant", default="", metavar="MODULE", help="Imported by every Python process.")
 @click.argument("command", nargs=-1, required=True)
-def main(sites, uplink_mbit_s, node_mbit_s, partition_s, process_count, variant, command):
+def main(
+    sites, uplink_mbit_s, node_mbit_s, partition_s, isolation_path, process_count, variant, command
+):
     Namespaces()
     context = multiprocessing.get_context("fork")
 
@@ -194,6 +207,7 @@ def main(sites, uplink_mbit_s, node_mbit_s, partition_s, process_count, variant,
         sites,
         (uplink_mbit_s * 125_000, node_mbit_s * 125_000),
         [time.monotonic() + offset_s for offset_s in partition_s],
+        isolation_path,
     )
     for counter in counters:
         context.Process(

@@ -28,7 +28,7 @@ _MIXED_STRATEGIES = (
     *_LIES,
     *(f"{name}-waves" for name in _LIES),
 )
-STRATEGIES = ("none", "mixed", *_MIXED_STRATEGIES, "feign-queue", "feign-busy")
+STRATEGIES = ("none", "mixed", *_MIXED_STRATEGIES, "feign-queue", "feign-busy", "capture-workers")
 SIGNATURE = bytes(48)
 ACTIVATION_SIZE_BYTES = 1536
 _TASK_OVERHEAD_MS = 0.7
@@ -128,6 +128,13 @@ class Node:
                 gateway, self, Acknowledgement(task.task_id, time_ms, time_ms, 1.0, 0.0)
             )
             self._network.send_reply(gateway, self, build_reply(task, model), time_ms)
+        elif strategy == "capture-workers":
+            # The colluders have the fastest machines. Once they are the workers, each claims just
+            # before its timeout, which follows from their own earlier claims.
+            estimate = gateway.executor.scheduler.estimates[task.model_id].claim
+            is_delayed = not task.draw and self._clock.now_ms - self._network.start_ms > 2_000
+            reply = build_reply(task, self._network.models[task.model_id])
+            self._network.send_reply(gateway, self, reply, is_delayed * 3 * estimate.median_ms)
         elif strategy == "acknowledge-only":
             self._send_promise(
                 gateway, task, _interpolate_time_ms(task, (task.task_id % 8 + 1) / 8)

@@ -67,6 +67,19 @@ async def test_gateway_sends_directly_within_its_budget(network):
     assert len(delivery.cached_keys) == 16
 
 
+@pytest.mark.parametrize("is_published", [False, True])
+async def test_task_goes_directly_rather_than_wait_for_backlogged_caches(network, is_published):
+    network.start_gateway()
+    nodes, _, task = await network.add_nodes(6), await network.add_caches(6), network.build_task()
+    network.sender.prepare_inputs(task, len(nodes) * is_published)
+    for cache in network.sender._pool.working_set:
+        cache.reserve_time(20 * cache.bytes_per_s)
+    assert not (await network.run_task(nodes, task)).cached_keys
+    for cache in network.sender._pool.working_set:
+        cache.idle_time_s = 0
+    assert (await network.run_task(nodes)).cached_keys
+
+
 @pytest.mark.parametrize("has_streams", [False, True])
 @pytest.mark.parametrize("fault", FAULTS)
 async def test_three_bad_caches_cost_no_timeout(network, monkeypatch, fault, has_streams):

@@ -1,8 +1,8 @@
-"""A closed connection needs no timeout. The times are virtual."""
+"""A closed connection needs no timeout, nor does the loss of all caches. The times are virtual."""
 
 import pytest
 
-from venire.gateway.executor.effects import BatchReport, SendTask
+from venire.gateway.executor.effects import BatchReport, CancelTask, SendTask
 
 
 def list_tasks(network, *, is_check):
@@ -49,3 +49,18 @@ def test_only_a_mass_failure_abandons_a_commit(create_network, lost_count, expec
     network.run_until_idle()
     network.assert_certified([network.get_reply(request_id)])
     assert len(network.list_effects(BatchReport)) == 1
+
+
+def test_loss_of_the_caches_cancels_the_fetches_and_repeats_the_batch(create_network):
+    network = create_network(200)
+    request_id = start_unanswered_tasks(network, is_check=True)
+    network.behaviors.clear()
+    tasks = {item.task.task_id: item.public_keys for item in list_tasks(network, is_check=True)}
+    for task_id, public_keys in tasks.items():
+        network.executor.handle_cached_delivery(task_id, public_keys, 400, 1)
+    network.executor.handle_cache_loss(now_ms=network.now_ms)
+    network.run_for(500)
+    assert {item.task_id: item.public_keys for item in network.list_effects(CancelTask)} == tasks
+    network.assert_certified([network.get_reply(request_id)])
+    network.run_for(5_000)
+    assert network.executor.detector.count_eligible_nodes(network.keys.model_id) == 200

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from itertools import chain
+from statistics import median
 
 import pytest
 
@@ -30,6 +31,13 @@ def test_unequal_pool_certifies_a_heavy_model_whose_cost_it_must_learn(strategy)
     _, results = run_case(replace(VOLUNTEERS, loads=(load,), strategy=strategy))
     assert None not in results["heavy"]
     assert max(results["heavy"]) < 5_000
+
+
+def test_fastest_nodes_cannot_hold_both_workers_of_a_span():
+    case = replace(CASES["peak"], node_count=200, gateway_count=1, warm_up_s=1, duration_s=6)
+    _, results = run_case(replace(case, loads=(Load("short", 6_000),), strategy="capture-workers"))
+    assert None not in results["short"]
+    assert median(results["short"][-200:]) < 100
 
 
 def test_backlog_of_a_heavy_model_and_short_clauses_of_one_tenant_both_progress():

@@ -60,6 +60,9 @@ class Driver:
         self.executor = Executor(identity, epoch, random=Random(), now_ms=read_clock_ms())
         # The requests without an outcome that this gateway executes, by key.
         self.requests: Mapping[bytes, Request] = self.executor.scheduler.requests
+        sender.cache_loss_listeners.append(
+            lambda: self.executor.handle_cache_loss(now_ms=read_clock_ms())
+        )
         self.statistics = BatchStatistics()
         self.announcement_listeners: list[Callable[[BatchAnnouncement], None]] = []
 

@@ -6,7 +6,7 @@ for a fetch timeout until each of them had.
 
 import logging
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Final
 
 from venire.gateway.delivery.links import Link
@@ -29,6 +29,7 @@ class CircuitBreaker:
 
     def __init__(self) -> None:
         self.is_open = False
+        self.open_listeners: list[Callable[[], None]] = []
         self._failed_indices: deque[int] = deque(maxlen=_HISTORY_SIZE)
         self._probe_interval_s = self._probe_time_s = 0.0
         self._probe_task_id = self._missing_vote_count = 0
@@ -51,6 +52,8 @@ class CircuitBreaker:
             self.is_open, self._probe_interval_s = True, _MIN_PROBE_INTERVAL_S
             self._probe_time_s = now_s + self._probe_interval_s
             indices.clear()
+            for handle_opening in self.open_listeners:
+                handle_opening()
 
     def is_probe_due(self, now_s: float) -> bool:
         return self.is_open and now_s >= self._probe_time_s

@@ -43,7 +43,7 @@ from venire.tenancy.keyring import Keyring
 # The wait for a round or a signature job, which exceeds a failover of the log.
 _LOG_TIMEOUT_MS: Final = 5_000
 _TIMERS_PER_TASK: Final = 16
-# A commit is abandoned once this share of the roster has disconnected, which would more than double
+# A batch is abandoned once this share of the roster has disconnected, which would more than double
 # its committees. The dishonest fifth cannot cause that.
 _MAX_LOST_SHARE: Final = 1 / 4
 
@@ -64,7 +64,6 @@ class _Commit:
     worker_signatures: tuple[bytes, ...]
     excluded: bytes
     commit_time_ms: float
-    offline_share: float
     are_claims_verified: bool = False  # Also true if `skipped_job` is set.
     skipped_job: effects.RunJob | None = None
     randomness: bytes = b""
@@ -100,6 +99,7 @@ class Batch:
         self._task_ids = task_ids
         self._scheduler = scheduler
         self._detector = detector
+        self._offline_share = detector.compute_offline_share()
         self._optimism = optimism
         self._worker_pools = worker_pools
         self._spans = epoch.policy.list_committee_segments(self.model_id)
@@ -165,6 +165,9 @@ class Batch:
     def is_drawn(self) -> bool:
         return bool(self._commit and self._commit.checks)
 
+    def is_settling(self) -> bool:
+        return bool(self._commit and self._commit.settle_time_ms is not None)
+
     def get_append_time_ms(self) -> float:
         """Return since when this batch has awaited a round, or infinity if it does not."""
         commit = self._commit
@@ -216,10 +219,10 @@ class Batch:
     def advance(self, epoch: Epoch, now_ms: float) -> list[Effect]:
         """Send tasks to the missing workers or checkers, or commit to the workers' claims."""
         commit = self._commit
-        if self.is_closed:
+        if self.is_closed or self._has_lost_members():
             return []
         if commit and commit.checks:
-            if self._have_tasks_expired(commit, now_ms) or self._has_lost_members():
+            if self._have_tasks_expired(commit, now_ms):
                 return []
             return [effect for check in commit.checks for effect in check.extend_committee(now_ms)]
         claims, tasks = self._pipeline.advance(now_ms)
@@ -382,7 +385,7 @@ class Batch:
         self._record_time("settle", now_ms - commit.settle_time_ms)
         for claim, check in zip(commit.claims, commit.checks, strict=True):
             self._worker_pools[check.task.segment_index].record_settlement(
-                worker=claim.worker, first_voter=check.get_first_signer()
+                worker=claim.worker, signer=check.get_first_signer()
             )
         return self._build_report(commit, now_ms)
 
@@ -471,9 +474,8 @@ class Batch:
             self._record_time("check", check_ms)
 
     def _has_lost_members(self) -> bool:
-        if (commit := self._commit) is None or commit.settle_time_ms is not None:
-            return False
-        return self._detector.compute_offline_share() - commit.offline_share > _MAX_LOST_SHARE
+        lost_share = self._detector.compute_offline_share() - self._offline_share
+        return lost_share > _MAX_LOST_SHARE and not self.is_settling()
 
     def _have_tasks_expired(self, commit: _Commit, now_ms: float) -> bool:
         """An extension would then double the load on a pool or an uplink that is far behind."""
@@ -535,7 +537,6 @@ class Batch:
             worker_signatures=signatures,
             excluded=excluded,
             commit_time_ms=now_ms,
-            offline_share=self._detector.compute_offline_share(),
         )
         self._commit_count += 1
         self._progress_time_ms = now_ms

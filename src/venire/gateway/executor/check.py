@@ -145,9 +145,9 @@ class Check:
         return bool(self._awaited)
 
     def get_first_signer(self) -> NodeRecord:
-        """`aggregate` must be set."""
-        signers = self._quorum_signers or ()
-        return next(node for node in self._votes[self._claimed_roots] if node in signers)
+        """Return the first in the ranking, which is random. `aggregate` must be set."""
+        assert self._quorum_signers
+        return self._quorum_signers[0]
 
     def list_quorum_arrivals_ms(self) -> list[float]:
         return [self._vote_arrivals_ms[node] for node in self._quorum_signers or ()]
@@ -271,18 +271,24 @@ class Check:
         return reply
 
     def cancel_tasks(self, *, is_abandoned: bool) -> list[Effect]:
-        """Cancel the acknowledged tasks that are no longer needed.
+        """Cancel the needless tasks that are queued, or that may yet be fetched from the gateway.
 
         A member that the quorum has skipped is held to its promise, or it could never vote.
         """
-        if not (self._promises and (is_abandoned or self.aggregate)):
+        if self.aggregate and self._promises:
+            nodes = [
+                node
+                for node in self._awaited
+                if node in self._promises and self._ranks[node] > self.quorum_ranks[-1]
+            ]
+        elif is_abandoned and not self.aggregate:
+            nodes = [
+                node
+                for node in self._awaited
+                if node in self._promises or node in self._fallback_times_ms
+            ]
+        else:
             return []
-        last_rank = self.quorum_ranks[-1] if self.aggregate else -1
-        nodes = [
-            node
-            for node in self._awaited
-            if node in self._promises and self._ranks[node] > last_rank
-        ]
         for node in nodes:
             del self._awaited[node]
         return [CancelTask(self.task.task_id, [node.public_key for node in nodes])] if nodes else []

@@ -153,6 +153,13 @@ class Executor:
             nodes = map(self.detector.get_record, public_keys)
             batch.handle_cached_delivery(task_id, nodes, fallback_ms, round_trip_count)
 
+    def handle_cache_loss(self, *, now_ms: float) -> None:
+        """Sent directly, the batches in flight would fill a small uplink for seconds."""
+        for batch in [batch for batch in self._announcements if not batch.is_settling()]:
+            self._close_batch(batch, now_ms)
+        window = self.scheduler.window
+        window.size_ms = min(window.size_ms, window.initial_size_ms)
+
     def handle_job_result(self, job_id: int, result: Any, *, now_ms: float) -> list[Effect]:
         if batch := self._batches.get(job_id >> _BATCH_ID_SHIFT):
             return batch.handle_job_result(job_id, result, self._epoch, now_ms)

@@ -16,7 +16,8 @@ _POOL_SIZE: Final = 8
 class WorkerPool:
     """The faster worker of each settled batch stays, so the pool drifts to near and fast nodes.
 
-    Every member has just run this span, and so has its weights in memory.
+    Every member has just run this span, and so has its weights in memory. The second worker is
+    random. If it were chosen by speed too, fast colluders could be both, and set their own timeout.
     """
 
     def __init__(self, model_id: bytes, detector: FailureDetector, random: Random) -> None:
@@ -26,10 +27,10 @@ class WorkerPool:
         self._proven: deque[NodeRecord] = deque(maxlen=_POOL_SIZE)
         self._candidates: deque[NodeRecord] = deque(maxlen=_POOL_SIZE)
 
-    def record_settlement(self, *, worker: NodeRecord, first_voter: NodeRecord) -> None:
+    def record_settlement(self, *, worker: NodeRecord, signer: NodeRecord) -> None:
         if worker not in self._proven:
             self._proven.append(worker)
-        self._candidates.append(first_voter)
+        self._candidates.append(signer)
 
     def choose_workers(
         self,
@@ -41,8 +42,8 @@ class WorkerPool:
     ) -> list[NodeRecord]:
         """Return up to `worker_count` distinct members that have not failed.
 
-        Of a pool's worth of them, each is the one that would finish the task first. Times within
-        the threshold of acknowledgements count as equal, so short tasks rotate over the pool.
+        The first is the one of `_POOL_SIZE` that would finish the task soonest. Times within the
+        threshold of acknowledgements count as equal, so short tasks rotate over the pool.
         """
         workers: list[NodeRecord] = []
         detector, model_id = self._detector, self._model_id
@@ -56,7 +57,7 @@ class WorkerPool:
                 and detector.is_in_eligible_set(node, model_id)
             )
             finish_times_ms: dict[NodeRecord, float] = {}
-            for node in islice(usable, _POOL_SIZE):
+            for node in islice(usable, 1 if index else _POOL_SIZE):
                 finish_times_ms[node] = detector.loads.estimate_finish_ms(
                     node.public_key, model_id, reference_ms=reference_ms, now_ms=now_ms
                 )
