@@ -19,7 +19,7 @@ def acknowledge_task(network, node, task, time_ms):
     network.executor.handle_acknowledgement(node.public_key, message, now_ms=network.now_ms)
 
 
-def run_batch(network, handle_first_task):
+def run_batch(network, handle_first_task, *, do_others_promise=True):
     """Checkers promise and take TASK_MS. The first one instead calls `handle_first_task`.
 
     That returns when it votes, or None. Return its record, and the settled batch's report.
@@ -29,7 +29,9 @@ def run_batch(network, handle_first_task):
         if not task.draw:
             return network.compute_reply(node, task)
         if first_nodes:
-            acknowledge_task(network, node, task, delay_ms := TASK_MS)
+            delay_ms = TASK_MS
+            if do_others_promise:
+                acknowledge_task(network, node, task, TASK_MS)
         else:
             first_nodes.append(node)
             delay_ms = handle_first_task(node, task)
@@ -119,21 +121,26 @@ def test_tasks_of_a_batch_that_nobody_needs_are_cancelled(network):
     assert {detector.get_record(key).penalty for _, key in tasks} == {0}
 
 
-@pytest.mark.parametrize(("vote_ms", "is_excluded"), [(2 * TASK_MS, False), (4 * TASK_MS, True)])
-def test_kept_promise_far_behind_the_draw_excludes_for_a_while(network, vote_ms, is_excluded):
-    def is_left_out():
-        detector = network.executor.detector
-        bitmap = detector.choose_excluded(
-            network.keys.model_id, reference_ms=1.0, median_ms=TASK_MS, now_ms=network.now_ms
+@pytest.mark.parametrize(
+    ("vote_ms", "do_others_promise", "is_excluded"),
+    [(2 * TASK_MS, False, False), (4 * TASK_MS, False, True), (4 * TASK_MS, True, False)],
+)
+def test_lone_promise_far_behind_the_draw_excludes_for_a_while(
+    network, vote_ms, do_others_promise, is_excluded
+):
+    def has_long_backlog():
+        finish_ms = network.executor.detector.loads.estimate_finish_ms(
+            record.public_key, network.keys.model_id, reference_ms=0, now_ms=network.now_ms
         )
-        index = network.ledger.membership.epoch.indices[record.public_key]
-        return bool(int.from_bytes(bitmap, "little") >> index & 1)
+        return finish_ms > 1_000
 
-    record, _ = run_batch(
-        network, lambda *item: acknowledge_task(network, *item, vote_ms) or vote_ms
-    )
+    def promise_vote(node, task):
+        acknowledge_task(network, node, task, vote_ms)
+        return vote_ms
+
+    record, _ = run_batch(network, promise_vote, do_others_promise=do_others_promise)
     # A later statement of an empty backlog does not end the exclusion.
     network.send_reply(record.public_key, Decline(0))
-    assert (is_left_out(), record.penalty) == (is_excluded, 0)
+    assert (has_long_backlog(), record.penalty) == (is_excluded, 0)
     network.run_for(7_000)
-    assert not is_left_out()
+    assert not has_long_backlog()

@@ -385,7 +385,9 @@ class Batch:
         self._record_time("settle", now_ms - commit.settle_time_ms)
         for claim, check in zip(commit.claims, commit.checks, strict=True):
             self._worker_pools[check.task.segment_index].record_settlement(
-                worker=claim.worker, signer=check.get_first_signer()
+                worker=claim.worker,
+                first_voter=check.get_first_signer(),
+                random_signer=check.get_random_signer(),
             )
         return self._build_report(commit, now_ms)
 

@@ -145,7 +145,11 @@ class Check:
         return bool(self._awaited)
 
     def get_first_signer(self) -> NodeRecord:
-        """Return the first in the ranking, which is random. `aggregate` must be set."""
+        """`aggregate` must be set."""
+        return min(self._quorum_signers or (), key=self._vote_arrivals_ms.__getitem__)
+
+    def get_random_signer(self) -> NodeRecord:
+        """Return the first in the ranking, which no member can choose to be."""
         assert self._quorum_signers
         return self._quorum_signers[0]
 
@@ -398,9 +402,9 @@ class Check:
             end_ms = min(tail.estimate_end_ms(), max_end_ms) + self._margin_ms
             if send_time_ms + end_ms <= cutoff_ms:
                 ends_ms[send_time_ms] = end_ms
-        # The queues have drained, so an extension is far quicker than the slowest vote was.
-        task_ms = max(self._task_ms, self._times.finish.get_min_ms())
-        extension_ms = latency.MAX_SLOWDOWN * task_ms + self._margin_ms
+        # Unless the pool has a backlog, an extension is far quicker than the slowest vote was.
+        extension_ms = latency.MAX_SLOWDOWN * self._task_ms + self._margin_ms
+        extension_ms = math.inf if self._are_promises_common() else extension_ms
         for node, send_time_ms in self._awaited.items() if ends_ms else ():
             if send_time_ms not in ends_ms or node in self._unreliable:
                 continue
@@ -440,9 +444,14 @@ class Check:
             reference_ms=self._reference_ms,
         )
 
+    def _are_promises_common(self) -> bool:
+        """Return whether more members have a backlog than can feign one."""
+        return len(self._promises) > _MAX_INDIVIDUAL_FAILURE_SHARE * len(self.send_times_ms)
+
     def _record_promise(self, node: NodeRecord, vote_time_ms: float, now_ms: float) -> None:
-        median_ms = self._times.finish.median_ms
-        if median_ms is not None and self._detector.loads.record_promise(
+        if (median_ms := self._times.finish.median_ms) is None or self._are_promises_common():
+            return
+        if self._detector.loads.record_promise(
             node.public_key,
             finish_ms=self._compute_service_time_ms(node, vote_time_ms),
             median_ms=median_ms,

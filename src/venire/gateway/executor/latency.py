@@ -81,9 +81,6 @@ class MedianTime:
             # Tasks that share a queue finish at an even rate.
             self.median_ms = self._times_ms[count - 1] * median_count / count
 
-    def get_min_ms(self) -> float:
-        return self._times_ms[0] if self._times_ms else 0.0
-
 
 @dataclass(slots=True)
 class VoteTail:

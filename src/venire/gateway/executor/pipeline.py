@@ -225,8 +225,8 @@ class Pipeline:
         """A node works on several spans of a batch only if the pool has no other."""
         key, pool = (stage.segment_index, stage.input_root), self._worker_pools[stage.segment_index]
         awaited_count = sum(item.stage_key == key for item in self._awaited.values())
-        # A dispute needs one more claim. After two failures, the next worker may well fail too.
-        count = (1 if stage.claims or awaited_count else 2) - awaited_count
+        # A dispute needs one more claim. A failed worker is replaced, since the other may be slow.
+        count = (1 if stage.claims else 2) - awaited_count
         count = min(count, _MAX_WORKER_COUNT - len(stage.workers))
         if count <= 0:
             return []

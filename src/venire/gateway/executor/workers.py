@@ -7,7 +7,7 @@ from random import Random
 from typing import Final
 
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord, NodeState
-from venire.gateway.executor.latency import ACKNOWLEDGEMENT_THRESHOLD_MS
+from venire.gateway.executor.latency import ACKNOWLEDGEMENT_THRESHOLD_MS, TIMEOUT_MARGIN_MS
 
 # Few enough that a worker has proved itself within seconds, and enough to spread the uploads.
 _POOL_SIZE: Final = 8
@@ -27,10 +27,20 @@ class WorkerPool:
         self._proven: deque[NodeRecord] = deque(maxlen=_POOL_SIZE)
         self._candidates: deque[NodeRecord] = deque(maxlen=_POOL_SIZE)
 
-    def record_settlement(self, *, worker: NodeRecord, signer: NodeRecord) -> None:
+    def record_settlement(
+        self, *, worker: NodeRecord, first_voter: NodeRecord, random_signer: NodeRecord
+    ) -> None:
+        """The first voter takes a free position, or that of a member twice as far away."""
         if worker not in self._proven:
             self._proven.append(worker)
-        self._candidates.append(signer)
+        if first_voter not in self._proven:
+            farthest = max(self._proven, key=lambda node: node.connection.round_trip_ms)
+            limit_ms = 2 * first_voter.connection.round_trip_ms + TIMEOUT_MARGIN_MS
+            if farthest.connection.round_trip_ms > limit_ms:
+                self._proven.remove(farthest)
+            if len(self._proven) < _POOL_SIZE:
+                self._proven.append(first_voter)
+        self._candidates.append(random_signer)
 
     def choose_workers(
         self,
