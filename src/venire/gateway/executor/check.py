@@ -185,10 +185,6 @@ class Check:
         self._tails.setdefault(now_ms, tail).task_count += len(nodes)
         if not self._initial_count:
             self._initial_count = len(nodes)
-            # A check that needs an extension is late already, and should need no second one.
-            self._extension_probability = min(
-                self._extension_probability, _MIN_EXTENSION_PROBABILITY
-            )
             self._times.response.task_count += len(nodes)
             self._times.finish.task_count += len(nodes)
         self._silent_count += len(nodes)
@@ -258,8 +254,8 @@ class Check:
             else:
                 self._record_response(node, now_ms, finish_ms=0.0, is_late=not was_awaited)
             self._record_duration(node, duration_ms)
-            # A member that has been replaced must not delay the replacement of the next one.
-            if was_awaited and node not in self._unreliable:
+            # A replaced member must not delay the next replacement, unless the pool is as slow.
+            if (was_awaited and node not in self._unreliable) or self._are_promises_common():
                 self._tails[send_time_ms].add_sample(self._compute_service_time_ms(node, now_ms))
             if not was_awaited:
                 self._late_voters.add(node)
@@ -541,6 +537,10 @@ class Check:
         votes = max(self._votes.values(), key=len)
         # A higher rate than the dishonest share consists of queued tasks, or ends with this draw.
         failure_rate = min(self._detector.failure_rate, 1 / DISHONEST_DIVISOR)
+        max_probability = self._extension_probability
+        if self._initial_count and not self._are_promises_common():
+            # The check is late although the pool has no backlog, so one extension should suffice.
+            max_probability = min(max_probability, _MIN_EXTENSION_PROBABILITY)
         chosen: list[NodeRecord] = []
         ineligible_members: list[NodeRecord] = []
         # The expected signers, those that may still fail, and how many failures they tolerate.
@@ -565,7 +565,7 @@ class Check:
                 count >= compute_quorum_size(rank + 1 - count)
             ):
                 probability = _compute_poisson_tail(failure_rate * pending_count, tolerated_count)
-                if probability <= self._extension_probability:
+                if probability <= max_probability:
                     self.is_exhausted = False
                     return chosen
                 tolerated_count += 1
