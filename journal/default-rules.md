@@ -68,7 +68,7 @@ so the command waits only for its own erasure and for later ones.
 ## Old nodes
 
 A node of 0.4.0 serves the old gateways until most ledger gateways are upgraded. It then exits with the reason, and stays a member. The test of the
-rolling upgrade keeps four of 40 nodes on 0.4.0 until after the switch. No request failed, nobody was evicted, and every gateway billed exactly the ledger's outcomes less the tombstones.
+rolling upgrade keeps five of 40 nodes on 0.4.0 until after the switch. No request failed, nobody was evicted, and every gateway billed exactly the ledger's outcomes less the tombstones.
 
 ## A test whose workload had changed
 

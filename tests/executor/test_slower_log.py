@@ -68,16 +68,21 @@ def test_only_a_rise_of_the_round_trip_is_not_queueing():
 
 
 def test_gateways_measure_the_round_trip_without_queueing(monkeypatch):
-    """The archives' reads are exempt: five readers in step would each always get the same delay."""
+    """The archives have their own cycle: of five readers in step, each would get one delay."""
 
-    async def delay_read(get_end_position):
+    async def delay_read(get_end_position, delays_s):
         await asyncio.sleep(next(delays_s))
         return await get_end_position()
 
-    delays_s = cycle([0.14, 0.3, 0.2, 0.4, 0.3])
     with start_network() as (cluster, _):
-        for log in (gateway.store.log for gateway in cluster.gateways.values()):
-            monkeypatch.setattr(log, "get_end_position", partial(delay_read, log.get_end_position))
+        for logs in (
+            [gateway.store.log for gateway in cluster.gateways.values()],
+            [archive.follower.log for archive in cluster.archives.values()],
+        ):
+            delays_s = cycle([0.14, 0.3, 0.2, 0.4, 0.3])
+            for log in logs:
+                read = partial(delay_read, log.get_end_position, delays_s)
+                monkeypatch.setattr(log, "get_end_position", read)
         cluster.loop.run_for(20)
         for machine in cluster.list_machines("gateway"):
             base_times = cluster.gateways[

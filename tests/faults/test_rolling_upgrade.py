@@ -105,13 +105,14 @@ def assert_old_nodes_are_idle_members(cluster, names):
 
 
 def upgrade_processes(trial, release):
-    """Return the number of tombstones. A tenth of the nodes upgrades only after the rules."""
+    """Return the number of tombstones. Five nodes upgrade only after the rules."""
     cluster, tombstone_count = trial.cluster, 0
     options = f"--config {cluster.config_path} --operator {cluster.layout.operator_directory}"
     api_key = run_command(f"admin key create limited --requests-per-minute 600 {options}")
     cluster.processes.stop_processes([SERVER_NAME])
-    old_names, *chunks = split_chunks(trial.sample_nodes(1.0), 4)
-    for names in chunks:
+    node_names = trial.sample_nodes(1.0)
+    old_names = node_names[:5]
+    for names in split_chunks(node_names[5:], 5):
         cluster.stop(*names)
         cluster.start(*names)
         trial.wait_for_recovery()

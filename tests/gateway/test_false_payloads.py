@@ -20,7 +20,7 @@ CORRUPTIONS = {
 # From rules version 4, an entry without an itemized payload is malformed.
 @pytest.mark.parametrize(
     ("cluster", "corruption"),
-    [(3, "not itemized"), (3, "empty"), (4, "preamble"), (4, "items")],
+    [*((3, name) for name in CORRUPTIONS), (4, "preamble"), (4, "items")],
     indirect=["cluster"],
 )
 @pytest.mark.parametrize("entry_type", [Accept, Settle])

@@ -12,7 +12,9 @@ DRAW = Draw(bytes(32), bytes(48))
 @pytest.fixture
 def batch(log):
     batch = ManualBatch(log)
-    assert batch.accept() and batch.commit() and batch.settle()
+    # From version 4, only a settlement that certifies a request is a proof.
+    assert log.ledger.header.rules_version < 4 or batch.accept()
+    assert batch.commit() and batch.settle()
     return batch
 
 

@@ -90,13 +90,14 @@ def alter_value(path, value):
     return base64.b64encode(data[:-1] + bytes([data[-1] ^ 1])).decode()
 
 
-@pytest.mark.parametrize(("kind", "min_field_count"), [("answer", 95), ("refusal", 23)])
+@pytest.mark.parametrize(("kind", "min_field_count"), [("answer", 100), ("refusal", 23)])
 def test_each_altered_field_is_rejected_with_its_cause(
     replies, verify_document, kind, min_field_count
 ):
     document = convert_to_json(replies[kind])
     fields = [item for item in iterate_fields(document) if isinstance(item[1], int | str)]
-    assert len(fields) >= min_field_count
+    has_sums = kind == "answer" and replies[kind].certificate.version >= 4
+    assert len(fields) + 10 * has_sums >= min_field_count  # Two sums replace twelve signatures.
     causes = [*VERSION_4_CAUSES.items()] * (replies[kind].certificate.version >= 4)
     causes += CAUSES.items()
     for path, value in fields:
