@@ -19,7 +19,8 @@ replicas also kept all of it. A header covered a round's changes and no state, s
 | An archive's backfill | A second ledger catches up from round 1 in its own store, which replaces the first at a restart | Fetching rounds into the live store, newest first. An `Erase` then precedes its target, and outcomes, dropped items and usage each need a second, backward implementation. |
 | An old ID meanwhile | The gateway uses another archive. The backfilling one answers 503 for every ID without a state, and for each that was pending at the checkpoint. | Asking the key set, to give 404 for an unknown one. It would add a path for a rare case in which 503 is also right. |
 
-The backfill's price is a restart of that gateway, and no old ID before all of them. Its files are purged only after the restart.
+The backfill's price is a restart of that gateway, and no old ID before all of them. It takes the live ledger's `Erase` entries early, but
+only for an `Accept` that it has closed: an output that arrived later would not be dropped, because the real `Erase` would find nothing new.
 
 Three things that the first design had missed:
 
@@ -63,9 +64,17 @@ archive. I suspected the role, but both cost the same CPU time per key: another 
 The backfill of 400,000 answers, 187 MB, took 3 to 6 s from peers on the same machine. A signer that had dropped every round of the history kept
 10 MB beside its key set.
 
-Not measured: a recovery beside the peak's load, over a real network, or with 10 million answers, and a whole network's rate and latency
-with a large set against an empty one. `benchmarks.commands.recovery` has steps for the first and the last. The generated IDs have
-positions below 600, so their set takes 19 bytes per key where real positions take 22.
+Those runs had no load. [The manual](../docs/checkpoints.md#figures) now has runs beside load. Not measured: a recovery over a real network. The generated
+IDs have positions below 600, so their set takes 19 bytes per key where real positions take 22.
+
+**The backfill misses its target** of half the disk's rate: 78 of 344 MB/s on a quiet Zen 5, and 30 of 830 on 8 Ice Lake cores beside a whole
+network. The receiving archive's process is the limit. In the second run it used 65% of a core, and two verifiers 28% each. On that one loop
+it installs the ranges in order, follows the live log, and moves each ingested payload into its file, which also writes every payload twice.
+The next step is to let the verifiers write the payload files, and to run the backfill's ledger in a process of its own. Deferring the move
+would only postpone it, and leave RocksDB with the number of files that [payload files](payload-files.md) removed.
+
+One of three runs with 100 million IDs had a p99 of 307 ms, against 189 to 209 with an empty store. The medians, 210 and 195 ms, are within 8%.
+I did not find the cause of that run. The runs were not alternated.
 
 ## Tests
 
@@ -73,7 +82,8 @@ positions below 600, so their set takes 19 bytes per key where real positions ta
 - In the simulator, six of seven peers tell each of nine lies, and power fails at each of the first 14 writes of a catch-up.
 - `python -m tests.keys.sweep` applies the simulator's random faults to networks that have checkpoints. 113 seeds, with 55 starts from one, found no violation.
 - `tests/faults/test_checkpoint_recovery.py` upgrades real processes under recorded load, falsifies two signers' key sets, and replaces the disks
-  of a signer and of two archives after the rounds were dropped.
+  of a signer and of two archives after the rounds were dropped. The signer first reaches only the liars, and must reject their shards. It and
+  one archive are killed during their catch-ups. Each archive's store must then hold every answer. Last, it [prunes](pruning.md).
 
 ## What failed
 
@@ -88,15 +98,7 @@ positions below 600, so their set takes 19 bytes per key where real positions ta
 
 ## Not built
 
-**Pruning whole rounds at an archive.** An archive still keeps about 210 bytes per pruned answer at batches of 20: 148 of entries, 36 to 46 of
-outcome rows and 27 of headers, signatures and effects. The key set adds 22. An idle archive still grows. It needs:
-
-1. Sparse old checkpoints, with their `keys_hash`, because the pruned position is far older than the last three.
-2. A backfill, an export and an audit that start at one of them. The audit's roster and draw checkers keep state of their own, which no checkpoint has.
-3. A lookup in the key set for each ID without a state, to answer 410, and the deletion of the pruned outcome rows one by one.
-4. The key set in backups, since no rounds could fill it any more.
+[Pruning whole rounds](pruning.md), and skipping rounds with a long history, came later.
 
 Signers keep every epoch record, about 120 MB a day under churn. The first checkpoint of a network encodes all its state on the loop. A later
 one encodes each changed page, whose size is 1/256 of all identities that ever joined.
-
-A replica with over 20,000 rounds never jumps to a checkpoint, however far behind it is.

@@ -15,11 +15,14 @@ way to suspend deletions. So the command copies the live files until few are new
 The MANIFEST is then consistent without a WAL. A compaction can still delete a file first; the copy then fails to open, and the last step is repeated.
 
 - A file is unchanged if its size and modification time are. A payload file changes in place, and the kernel's clock has ticks, so the store sets that time itself.
-- Hard links share damage. Each backup therefore reads as many linked bytes as it has copied, in turn.
+- Hard links share damage. At first each backup read only as many linked bytes as it had copied, in turn, so one could succeed and not restore. No
+  metadata shows a decayed block, and deleting an older backup changes every ctime. So each now hashes all linked files, on four threads. For
+  ten million answers on two cores, from the page cache, that takes the second backup from 0.3 to 1.5 s, against 10.8 s for the first. It writes only what is new,
+  but its time grows with the history again. `--trust-earlier` keeps the old cost for a file system that checks itself.
 - rocksdict cannot verify one table file. `repair` on a directory of links does, without the GIL. It rejects ingested files, which name no family, so those are read by their key range.
 - The first version listed all files for every 64 that it verified, and did not end within ten minutes on a year's files.
 
-What still grows is one link per file: 30 to 51 s at a year. A copy of the key set is left out, because a replica rebuilds that.
+What still grows is one link per file: 30 to 51 s at a year.
 
 ## Audits
 
@@ -77,4 +80,4 @@ I wrote each table of a store of 100,000 answers, in batches of 20, into a table
 | Per second of an idle network, over 245 s | 1,507 | 0 | 299 | 149 | 10 |
 
 Keys, commitments and signatures do not compress. So 40 bytes need both the deletion of pruned rounds and the key set in place of the index. That needs a checkpoint
-at the pruned position, from which catch-ups, exports and audits start. It is not built.
+at the pruned position, from which catch-ups, exports and audits start. See [pruning](pruning.md).

@@ -66,3 +66,5 @@ The time grows until each deletion has a file and an fsync of its own, at about 
 A million answers are 2,225 steps of 0.9 ms, so the peak adds 1.1 steps a second. The scan took one a second, and started over at each restart. It now takes 20,
 stores its cursor every 16, and pauses after a pass so that a small store costs as little as before. A scan by file in a thread would use no loop time, but it
 cannot tell a truncated file from one that is being written, and it misses a deleted one.
+
+A pass over a million answers took 80 s beside 6,000 requests a minute (batches of 256), and 130 s beside 600 on two cores (batches of 20). One run each.

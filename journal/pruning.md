@@ -32,6 +32,20 @@ The same copies were not protected against the operator. `retire-gateway` accept
 independent check lost every old answer that way. A change of the policy now counts complete archives. Letting signers backfill instead
 would make all five replace their stores with slightly older ones at the same time.
 
+## Measurements
+
+`benchmarks.commands.recovery DIR prune`, with a million answers in batches of 20 and the whole network on two shared Ice Lake cores. One run.
+
+| An archive | Store | Key set | Bytes per answer |
+| --- | --- | --- | --- |
+| Before | 517 MB | 22.2 MB | 540 |
+| Without the payloads, as pruning used to leave it | 188 MB | 22.2 MB | 210 |
+| Without the rounds through 98,304 | 16.4 MB | 22.7 MB | 39 |
+
+The remaining 16 MB are about 14,000 later rounds and RocksDB's logs, which do not grow with what is pruned. So a further pruned answer
+costs the key set's 22.7 bytes. The deletion took 156 s, mostly in the sweep of the outcome rows, which yields to an overloaded loop after each
+256 entries. Idle rounds are deleted by the same ranges; I did not measure an idle network separately.
+
 ## What failed
 
 - I removed the checkpoint's page of the tenants' round, because no gateway reads it under version 4. The operator's commands do. That round now

@@ -137,12 +137,16 @@ async def _purge_payloads(receiver: _Receiver, live_ledger: Ledger) -> None:
         ):
             pruned_position, payloads = due_position, ledger.tables.payloads
             store.delete_range(payloads.encode_key(0), payloads.encode_key(pruned_position + 1))
+            ledger.erasures.needs_purge = True
         try:
-            await store.purge_in_thread()
+            if ledger.erasures.needs_purge:
+                ledger.erasures.needs_purge = False
+                await store.purge_in_thread()
             while await store.move_payloads():
                 pass
         except IncompletePurgeError as error:
             logger.error("cannot purge the backfill", extra={"error": error})
+            ledger.erasures.needs_purge = True
 
 
 async def _erase_targets(ledger: Ledger, targets: list[ErasureTarget]) -> list[ErasureTarget]:
@@ -154,6 +158,7 @@ async def _erase_targets(ledger: Ledger, targets: list[ErasureTarget]) -> list[E
             remaining.append(target)
         else:
             ledger.erasures.erase_targets([target], source=position)
+            ledger.erasures.finish_round()
             ledger.tables.buffer.flush()  # The ledger installs only whole rounds.
             await asyncio.sleep(0)
     return remaining
