@@ -95,3 +95,14 @@ def test_member_that_waits_for_a_core_is_excluded_until_that_is_forgotten(epoch)
     assert list_excluded(loads, task_ms=5, median_ms=5) == []
     loads.update_speeds(60_000)
     assert list_excluded(loads, task_ms=5, median_ms=100) == []
+
+
+@pytest.mark.parametrize(("may_be_chance", "expected_indices"), [(False, [3]), (True, [])])
+def test_late_promise_excludes_its_member_unless_it_may_be_chance(
+    epoch, may_be_chance, expected_indices
+):
+    loads = create_loads(epoch)
+    assert loads.record_promise(
+        KEYS[3], finish_ms=3 * TASK_MS, median_ms=TASK_MS, may_be_chance=may_be_chance, now_ms=0
+    )
+    assert list_excluded(loads, now_ms=5_000) == expected_indices

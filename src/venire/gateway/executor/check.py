@@ -451,6 +451,7 @@ class Check:
             node.public_key,
             finish_ms=self._compute_service_time_ms(node, vote_time_ms),
             median_ms=median_ms,
+            may_be_chance=self._congestion > 1 / 4 and node.is_reliable(),
             now_ms=now_ms,
         ):
             self._detector.record_miss(node)

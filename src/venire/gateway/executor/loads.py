@@ -107,15 +107,24 @@ class NodeLoads:
                 self._unreported_indices[index] = None
 
     def record_promise(
-        self, public_key: bytes, *, finish_ms: float, median_ms: float, now_ms: float
+        self,
+        public_key: bytes,
+        *,
+        finish_ms: float,
+        median_ms: float,
+        may_be_chance: bool,
+        now_ms: float,
     ) -> bool:
         """Return whether a vote after `finish_ms` is late in a draw whose median is `median_ms`.
 
         A queue of a few tasks is chance. A longer one may be feigned, which no vote can disprove.
+        Saturated machines delay members at random, and leaving those out only enlarges the quorums,
+        so lateness that `may_be_chance` has no effect here.
         """
         usual_ms = median_ms + MAX_SLOWDOWN * self._max_task_ms
         lateness_ms = finish_ms - _MAX_FINISH_RATIO * usual_ms - ACKNOWLEDGEMENT_THRESHOLD_MS
-        if lateness_ms > 0 and (index := self._epoch.indices.get(public_key)) is not None:
+        index = self._epoch.indices.get(public_key)
+        if lateness_ms > 0 and not may_be_chance and index is not None:
             self.record_backlog(public_key, _LATENESS_FACTOR * lateness_ms, now_ms)
             self._min_idle_times_ms[index] = self._idle_times_ms[index]
         return lateness_ms > 0
