@@ -110,7 +110,7 @@ repeat this check, and a member that has just started invalidates the batches in
 
 ## What remains
 
-- The ledger takes batches of 1,024, but a node's task still has at most 256 requests.
+- Only bulk items use batches of 1,024: [their gain](node-cost.md#batches-of-1024).
 - Members do not merge the writes of several gateways.
 - An archive still writes a row per key on its loop, because its reads are synchronous.
 
