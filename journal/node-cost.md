@@ -215,6 +215,21 @@ each byte of unary codes indexes a word of up to eight values. Other distributio
 
 No code can send much less: the entropy given the position is 5.3 to 5.6 bits. Most of an activation is the text's embedding, but a difference from that would cost each checker an embedding and show it the text.
 
+### Batches of 1,024
+
+Under rules version 4 a batch of bulk items may hold 1,024 requests and 1.5 MiB of text. Their cost in the window is unchanged.
+
+| | Limit of 256 and 384 KiB | Four times that |
+| --- | --- | --- |
+| A full task per execution, relative to its layer kernel: node; relay. One run each | 1.53; 0.093 | 1.43; 0.074 |
+| Bulk texts of 60 kB on two cores, answers a second. Two runs each | 52, 62 | 83, 112 |
+| Calls of 500 clauses, 200 nodes, span 1, 8 overloaded cores, one run each: mean batch; nodes' CPU ms per answer | 236; 5.5 | 290; 4.6 |
+| The same with 24 nodes and span 6 | 256; 1.03 | 335; **1.25** |
+
+The last two rows are noisier than their differences. In the last, the larger batches had twice as many skips. The pacing starts most batches long before they are full, so clauses gain a few percent at most, and long texts a factor of 1.6 to 1.8.
+
+Interactive requests keep the old limits. Long texts lose by that: at 60 kB, calls of 17 texts through tritonclient reach 233 answers a second, and bulk calls 513. The larger limit would also lengthen the batches that a quiet tenant shares with a flood, which I did not measure.
+
 ### What gained nothing
 
 Side by side in one run, at 200 requests per task, twice. Two identical groups differed by up to 3.5%.

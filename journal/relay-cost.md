@@ -31,3 +31,18 @@ final exponentiation 683.
 | No check at the gateway, since every signer repeats it, on paper | Saves 17 ms and the verify stage. One invalid vote then costs five signers' pairings and a round, and the gateway needs both paths. Not built. |
 
 Wrong guess: that wakeups dominate a relay. My first comparison, on whole clusters, showed 12% less per batch, but those runs had smaller batches.
+
+## A worker's task first
+
+A full batch's six committees take a relay about 60 ms to encrypt and send, and it did that without a pause. Another batch's next worker waited behind it, and so did the previous worker's claim, up to six times a batch.
+A relay now queues frames per link, writes 512 KiB per iteration of its loop, and writes a worker's task at once. An `Echo` keeps its turn, so it still measures the queue that a checker's task sees.
+
+| | In order | Worker first |
+| --- | --- | --- |
+| A worker's claim, in ms, when its task of 256 follows one for 219 checkers by 2 ms; 12 times each | 56 to 85 | 8 to 22 |
+| 200 nodes on 8 cores with batches of 37, one run each: the execute stage, ms; the relay's CPU ms per answer | 54; 0.54 | 54; 0.57 |
+
+So it helps only when large batches overlap. In the first row the worker had priority on its core. On a machine that all nodes share, it waits in Linux's queue instead.
+
+With batches of 239 a relay takes about 0.5 ms per answer: Linux 32%, OpenSSL 29%, the interpreter 21% and copies 11%. OpenSSL 3.0 has no VAES code, and Python cannot choose TLS 1.3's cipher.
+Wrong guess: that one relay of three took all connections. That run had 8 cores, and so only one relay. With two or three, they get equal shares.
