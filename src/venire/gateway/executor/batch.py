@@ -145,6 +145,7 @@ class Batch:
         self._checks: dict[int, Check] = {}
         # A closed batch sends nothing, but still observes late replies.
         self.is_closed = False
+        self._observation_end_ms = math.inf
         # The settled evidence and its log position.
         self._settlement: tuple[Evidence, int] | None = None
         self._has_unaudited_replies = False
@@ -197,7 +198,9 @@ class Batch:
 
     def close(self, now_ms: float) -> None:
         self.is_closed = True
-        self._pipeline.limit_timeouts(now_ms + _LOG_TIMEOUT_MS)
+        # Losses can inflate a timeout to a minute, for which the texts must not be retained.
+        self._observation_end_ms = now_ms + _LOG_TIMEOUT_MS
+        self._pipeline.limit_timeouts(self._observation_end_ms)
         commit = self._commit
         if commit and any(votes for check in commit.checks for _, votes in check.list_votes()):
             self._record_check_time(commit, now_ms)
@@ -247,6 +250,8 @@ class Batch:
                 is_abandoned = self.is_closed or not (commit and check in commit.checks)
                 results += check.cancel_tasks(is_abandoned=is_abandoned)
                 check.expire_members(cutoff_ms=cutoff_ms, now_ms=now_ms)
+                if cutoff_ms >= self._observation_end_ms:
+                    check.stop_waiting()
         if commit and not commit.checks:
             return results
         return results + self.advance(epoch, now_ms)

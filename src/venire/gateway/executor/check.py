@@ -144,6 +144,9 @@ class Check:
     def is_awaiting_replies(self) -> bool:
         return bool(self._awaited)
 
+    def stop_waiting(self) -> None:
+        self._awaited.clear()
+
     def get_first_signer(self) -> NodeRecord:
         """`aggregate` must be set."""
         return min(self._quorum_signers or (), key=self._vote_arrivals_ms.__getitem__)
