@@ -106,3 +106,96 @@ its direct sends by the replies, as `uplink_window` in experiments/archive does.
 
 The simulated cluster's tasks took no time, so no node there had ever acknowledged one. With slow nodes and lost frames, the first run found that a batch retained its texts for up to 75 s: losses had inflated the time to live, and a skipped liar
 was held to a promise of that length. A promise that ends over 6 s and one task later is now ignored.
+
+## The trace of a mass failure
+
+Every batch of one gateway was traced through a crash: 4,000 nodes under `mixed` at 30,000 a minute, on 16 cores, at 8de3c08d. Answers resumed after 4.0 s. It showed why checks took 2 s beside idle cores:
+
+1. **The crash itself occupies the machine.** A killed process closes its sockets only after it has freed its memory. The connections closed between 0.5 and 2.3 s after the kill, and no round was signed for 1.9 s. Other machines' crashes cost the survivors nothing.
+2. **A closed connection did not reach the running batches.** One batch waited 8.4 s for dead workers, whose timeouts had grown fourfold twice from an estimate that the crash had inflated. Three such batches kept all others from starting for 3.5 s.
+3. A check that was drawn from the old eligible set asked 150 members, where a new commit needs 60.
+4. A stated time counted as "about due" up to 1.5 times the slowest vote ahead. After a burst that is over a second, while an extension took 10 ms. `acknowledge-only` hit that interval in most batches.
+5. Waiting counts as load, load removes the redundancy, and then each extension needs another.
+
+Both earlier guesses were minor: the searches for invalid signatures ended after a few batches, and `delay` accounted for 0.14 of about 6 missing votes per committee.
+
+`python -m benchmarks.executor late-crash` is fitted to that trace, with a stall of 1.1 s. Each row adds to the one before. The seeds differ by as much as most rows do.
+
+| Simulated | p99 of the worst 5 s, ms, by seed | Mean execution; check, ms |
+| --- | --- | --- |
+| Before | 2,596; 2,416 | 114 to 123; 121 to 125 |
+| Disconnected members are replaced at once, and a commit from before the crash is abandoned | 2,216; 2,815 | 89 to 90; 118 to 122 |
+| Late promises exclude, a shorter interval is due, and replaced members do not lengthen the tail | 1,815; 2,146; 2,927 | 81 to 93; 96 to 122 |
+| An extension has its full redundancy | 1,886; 3,104 | 96 to 99; 105 to 130 |
+| A decline counts as two misses, and two workers replace two | 2,033; 2,606 | 88 to 97; 101 to 118 |
+| **Every batch that started before the crash is abandoned, so that they merge** | 1,966; 1,886 | 58; 79 to 81 |
+| Not kept: the fifth row, with the eligible set's floor at half of the roster | 2,384; 2,836 | 80 to 89; 90 to 95 |
+
+The fourth and fifth rows show no gain beyond that noise. The lower floor saves 5 tasks per committee but no time, so the floor stays.
+
+Real processes ran on one 32-core EPYC machine, three alternated times, as in `python -m benchmarks.mass_failure`. Each run had a crash with `--defer-exits`, and 26 s later one without.
+The new version had the first five rows. The p99 covers 1 s before the crash to 10 s after it.
+
+| | 8de3c08d | New |
+| --- | --- | --- |
+| Deferred exits: resumes after, s | 1.02; 0.90; 0.99 | 0.67; 0.74; 0.95 |
+| p99, s | Rejected (3%); 2.00; 1.15 | 0.64; 0.98; 0.96 |
+| SIGKILL: resumes after, s | 2.48; 2.30; 1.73 | 1.71; 1.87; 1.39 |
+| p99, s | Rejected (9%); 4.41; 2.94 | 3.13; 3.08; 2.76 |
+| While 1,333 nodes start on the same cores in 10 s: p99, s | Rejected; 3.96; 3.68 | 3.29; 1.99; 1.74 |
+
+A host disturbed the first old run. Starting all killed nodes at once starves the others completely, for 16 s on 16 cores, because a node lowers its priority only once it has started. That probably explains the failures after each restart in the first table of this entry.
+
+**These rules have a cost under a heavy overload.** `heavy --nodes 1000 --rate 15000 --duration 12` is bistable: its checks last as long as a task lives. By seed, it certified 9,910, 7,535 and 7,890 a minute before, and 6,460, 8,155 and 6,160 with them.
+They now apply only while at most two fifths of a committee acknowledge, which gave 9,330, 6,430 and 6,190. The window and the workers had changed too, and I did not separate those. On 500 nodes all variants were within 4,070 and 4,480.
+
+## Feigned queues
+
+A vote cannot disprove a stated queue, so the lie gets a price instead: the member counts as backlogged for 100 times its excess, and the gateways' load reports spread that. `postpone` had never been excluded on short tasks either.
+
+| Simulated | Before | After |
+| --- | --- | --- |
+| `cluster --rate 500000`, `feign-queue`: mean check; p99 per 5 s, ms | 351; 1,912, 1,786 | 125; 1,456, 860, 709 |
+| The same, `postpone` | 158; 1,766, 1,107 | 99; 1,324, 777, 639 |
+| From idle to 30,000 a minute, `feign-queue`: mean check; p99 | 99; 326 | 52; 286 |
+
+Under `withhold` the first case has 93 ms, and 1,042 and 746. From idle, the other ten strategies had a p99 of 195 to 291 ms in their worst 5 s before this change.
+
+The first version allowed for 4 tasks of the draw's own size. A small batch on a busy heavy pool then excluded honest members, which took the places of the slow ones above the floor: a p99 of 5,568 ms instead of 1,415. The allowance now follows the
+longest recent task. So a feigned queue of up to 8 heavy tasks is still free, and costs that pool a p99 of 2.1 s instead of 1.5.
+
+## Colluding workers
+
+A worker's timeout follows from earlier claims, and both workers were chosen for speed. Colluders with the fastest machines therefore become both, and can then claim just before each timeout, which raises the next one without limit.
+The simulator's `capture-workers` does that. No real strategy does, because no node is faster than the others on one machine.
+
+| Second worker, simulated on 1,000 nodes | Shipped model: certified; p99 ms | Heavy model | Three sites |
+| --- | --- | --- | --- |
+| The first voter, as before | 54%; 8,065 | 46%; 8,169 | p99 624 ms |
+| A random one of the faster half | All; 184 | 99%; 6,041 | Fails `test_distant_nodes_are_not_late` |
+| A random signer | All; 183 | All; 2,570 | Fails it too |
+| That, or a far nearer signer | | All; 2,570 | 658; fails it too |
+| **A random signer, and near first voters join the first workers** | As the third row, not repeated | Not repeated | 617 |
+
+Any preference for the second worker can be won by the dishonest, and a bound from the votes' times would misjudge a worker that uploads large activations. Without an attack, a heavy batch executes in 214 ms instead of 187.
+So the second worker stays, although dropping it would save 1 task in 42: it is what bounds a first worker with a good record.
+
+## Repeating the batches after the loss of the caches
+
+When the circuit breaker opens, the gateway now cancels its running batches, and starts again with the initial window. One run each under `benchmarks.wide_area`, on 8 cores, with 300 nodes, 40 caches, one gateway,
+3,000 requests a minute and 40 Mbit/s, which carry about 19 answers a second directly:
+
+| | 8de3c08d | New |
+| --- | --- | --- |
+| The longest time without an answer, s | 7.5 | 3.5 |
+| Answers a second in the 19 s after the loss | 3.8 | 10 |
+
+**That misses 2 s and 80%.** The breaker opened after 0.9 s. One batch of 17 is 4.5 MB, and the link's buffer holds 1 MB, so its checks took 2.4 s with retransmissions, and the window then stayed too small to fill the link.
+At 400 Mbit/s a batch is a tenth of that share, but this was not measured. What stands in the way is that direct sends are not paced.
+
+A task also goes directly if its caches have a queue of over 300 ms. They used to queue for up to 1.5 s, which closed the window beside a free uplink. Only a test covers that.
+
+## A lagging source
+
+At 1,550,000 a minute one archive fell behind, and its light gateways waited for seconds. An archive now states when its latest round is 0.5 s old, and a gateway leaves it after 0.6 s if another does not.
+Comparing the sources' round numbers would let a hostile one attract every gateway. Only a test covers this too.
