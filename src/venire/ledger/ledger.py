@@ -203,7 +203,7 @@ class Ledger:
         row = self.tables.rounds[round_number]
         if row.header.rules_version == 1:
             return MerkleTree(row.outcome_leaves)
-        return MerkleTree(self.outcomes.compute_leaves(round_number))
+        return MerkleTree(self.outcomes.compute_leaves(round_number, row.header.outcomes_root))
 
     def get_pruned_position(self, policy: Policy | None = None) -> int:
         """Return the log position through which `policy`, or the epoch's, erases every request."""

@@ -26,6 +26,7 @@ from venire.protocol.requests import (
 
 # Replies are assembled within a few rounds of their outcome.
 _CACHED_ROW_COUNT: Final = 64
+_CACHED_SETTLE_COUNT: Final = 4  # One answer needs its entry three times.
 _CACHED_OUTCOME_COUNT: Final = 16_384
 
 
@@ -52,6 +53,11 @@ class RoundOutcomes:
         self._has_settled_leaves = rules_version >= 4
         self._expanded_run_count = self._leaf_count = 0
         self._outcomes: dict[bytes, Outcome] = {}
+
+    def has_one_leaf(self) -> bool:
+        """Return whether the round's only outcomes are those of one settlement of version 4."""
+        positions = {finished.run.settle_position for finished in self.runs}
+        return self._has_settled_leaves and len(positions) == 1 and 0 not in positions
 
     def expand_runs(self) -> dict[bytes, Outcome]:
         """Return the outcomes by request key, in the order of `runs`."""
@@ -117,6 +123,7 @@ class OutcomeIndex:
         self._recent_rounds: dict[bytes, RoundOutcomes] = {}
         self._get_round_outcomes = lru_cache(_CACHED_ROW_COUNT)(self._load_round_outcomes)
         self.get_accept = lru_cache(_CACHED_ROW_COUNT)(self._load_accept)
+        self.get_settle = lru_cache(_CACHED_SETTLE_COUNT)(self._load_settle)
 
     def set_first_round(self, round_number: int) -> None:
         """The keys whose outcomes are in earlier rounds then have no state."""
@@ -138,22 +145,20 @@ class OutcomeIndex:
             self._recent_rounds.clear()
         self._recent_rounds.update(dict.fromkeys(request_keys, open_round))
 
-    def compute_leaves(self, round_number: int) -> list[bytes]:
-        """Return the leaves of the `outcomes_root` of a completed round of version 2."""
-
-        @cache
-        def get_evidence_hash(position: int) -> bytes:
-            settle = self._tables.entries[position].entry
-            assert isinstance(settle, Settle)
-            return settle.evidence.compute_hash()
-
-        return self._get_round_outcomes(round_number).compute_leaves(get_evidence_hash)
+    def compute_leaves(self, round_number: int, outcomes_root: bytes) -> list[bytes]:
+        """Return the leaves of `outcomes_root`, which is that of a completed round of version 2."""
+        outcomes = self._get_round_outcomes(round_number)
+        if outcomes.has_one_leaf():
+            return [outcomes_root]
+        return outcomes.compute_leaves(
+            cache(lambda position: self.get_settle(position).evidence.compute_hash())
+        )
 
     def read_certified_bitmap(self, round_number: int, settle_position: int) -> bytes:
         """Return the field `certified` of a settlement's certificates, empty before version 4."""
         if self._tables.rounds[round_number].header.rules_version < 4:
             return b""
-        runs = self.list_round_runs(round_number)
+        runs = (finished.run for finished in self._get_round_outcomes(round_number).runs)
         return encode_mask(collect_certified_masks(runs)[settle_position])
 
     def add_rounds(self, accept_position: int, round_numbers: list[int]) -> None:
@@ -206,6 +211,11 @@ class OutcomeIndex:
     def _load_accept(self, position: int) -> Accept:
         entry = self._tables.entries[position].entry
         assert isinstance(entry, Accept)
+        return entry
+
+    def _load_settle(self, position: int) -> Settle:
+        entry = self._tables.entries[position].entry
+        assert isinstance(entry, Settle)
         return entry
 
     def _load_round_outcomes(self, round_number: int) -> RoundOutcomes:

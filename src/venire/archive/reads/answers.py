@@ -14,7 +14,7 @@ from venire.feed.proofs import build_batch_proof
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.encoding import ZERO_HASH
-from venire.protocol.entries import Accept, Settle
+from venire.protocol.entries import Accept
 from venire.protocol.epochs import list_required_epochs
 from venire.protocol.header import Header, SignedHeader
 from venire.protocol.manifest import ModelManifest
@@ -191,8 +191,10 @@ class AnswerReader:
 
     def _load_batch(self, position: int, round_number: int) -> _SettledBatch:
         tables = self._ledger.tables
-        entry, location = tables.entries[position].entry, tables.settled_commits[position]
-        assert isinstance(entry, Settle)
+        entry, location = (
+            self._ledger.outcomes.get_settle(position),
+            tables.settled_commits[position],
+        )
         draw_round = tables.rounds[location.round]
         # A model ID is the hash of its manifest, so one old roster at most is rebuilt per model.
         if entry.evidence.model_id not in self._manifests:

@@ -7,7 +7,6 @@ from venire.feed.errors import PrunedError, UnavailableError
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.api import InvalidRequestError, Submission
-from venire.protocol.entries import Settle
 from venire.protocol.inputs import decode_input
 from venire.protocol.merkle import MerkleTree
 from venire.tenancy.keyring import Keyring, OpenedInputs, OpenedOutputs, UnreadablePayloadError
@@ -56,8 +55,7 @@ class PayloadReader:
         return self._keyring.open_inputs(self._read_payload(position))
 
     def _load_outputs(self, position: int) -> tuple[OpenedOutputs, MerkleTree]:
-        entry = self._ledger.tables.entries[position].entry
-        assert isinstance(entry, Settle)
+        entry = self._ledger.outcomes.get_settle(position)
         outputs = self._keyring.open_outputs(self._read_payload(position), entry.request_keys)
         tree = MerkleTree(outputs.leaves)
         if tree.root != entry.evidence.roots[-1]:
