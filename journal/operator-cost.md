@@ -1,0 +1,100 @@
+# The operator's CPU time under rules version 4
+
+## Problem
+
+At 30,000 answers a minute the operator spent 12 to 15 CPU ms per answer, and the aim was 7.5. An idle network used 0.7 to 1.0 cores, and at 1,500,000 a minute
+the loops of archives and signers were nearly full. The [earlier](round-cost.md) [entries](ledger-loop.md) had made each step cheaper. This one removes steps.
+
+@RESULT@
+
+## Where the time goes
+
+One run of 4,000 nodes under `withhold` on 32 cores of an EPYC with only AVX2, at 27 batches of 18 a second. Verification was already skipped, and writes were merged, but with
+an earlier rule for the clock readings. The causes are from a sampler driven by CPU time, in a network of 20 nodes. py-spy could not give them: on shared cores it samples a process that
+was preempted at a `send`, and put 39% of an idle gateway into its pings, which have 6%.
+
+| Process | CPU ms per batch | Causes |
+| --- | --- | --- |
+| Signers' verifiers | 69 | About 78% `Certify`, half each for the committees and for the workers with the draw. The rest recovers two rounds. |
+| Gateways' main processes | 48 | The executor's 3 ms timer, and the replies |
+| Relays | 39 | |
+| Signers' loops | 33 | Receiving 28%, applying 24%, syncing and signing 14%, decoding 7% |
+| Archives' loops | 21 | Receiving 43%, applying 29%, the feed and usage 7% |
+| etcd | 15 | Linux, and Go's scheduler |
+| Frontends | 14 | |
+| Archives' verifiers | 13 | Two rounds each |
+| Log servers | 11 | gRPC in Python 54%, heartbeats 16% |
+| Gateways' verifiers | 4 | Joins, and the nodes that a short warm-up had left unproven |
+| Key sets | 3 | |
+
+I expected one or two large items among the loops. There is none: below those rows, no function has more than 7%.
+
+## Leaving the signatures to the signers
+
+A gateway verified six aggregates and the workers' sum, and then five signers verified the same. It now only adds the votes, which costs its loop as much as sending the jobs did.
+With 20 nodes its verifiers fell to their idle 0.001 cores. The seven jobs are 8 ms of pairings per batch, and one of them was on each request's path.
+
+| Option | Why not |
+| --- | --- |
+| One job for all six committees | It saves 3.5 of 6 ms, and adds 1.5 ms to each request. |
+| Skip always | Each of 800 dishonest nodes could cost a batch. |
+| Verify for a period after any invalid signature | Under churn, a new offender arrives every 20 s, so the period would never end. |
+| **Verify until a node is proven, and for a doubling period after a rejection** | Chosen. A newcomer costs one job. |
+| After a rejection, settle the same commit again | It saves the execution, but any gateway can append an invalid copy of a `Certify`, so two would be in flight. |
+
+The price is a repeated batch when a proven node turns, which costs that node an hour's quarantine. An invalid entry requests no round, so on an idle network the gateway
+learns of it only at the next heartbeat. Batches of heavy models are always verified, since they cost far more than the pairings.
+
+## Merged writes
+
+Each write is a Raft entry, a gRPC call, a message to every replica and usually a round. A member now merges the writes of its clients into one transaction, with one
+comparison per writer. If that fails, or one write expires, each is made by itself as before, so no guarantee depends on the merge.
+
+| Option | Why not |
+| --- | --- |
+| A ledger rule that cuts a round at every k-th write | It changes the rules, saves no write, and the last entries of a burst wait for a clock reading. |
+| An interval set by the member's own rate | Three gateways on one member at the peak look like a member at the ceiling. |
+| An interval set by the log's writes per second | Merging lowers that, so it would oscillate. |
+| **An interval set by the log's records per second** | Chosen. It is zero up to about 40 batches a second. |
+
+@CEILING@
+
+## Idle
+
+An idle process pays 0.3 to 0.5 ms per wakeup. Cores of 20 idle nodes' operator on two shared Zen 5 cores, one run each, where repetitions differ by 0.05:
+
+| Each row includes those above | Cores | |
+| --- | --- | --- |
+| Before | 0.81, 0.83 | |
+| etcd's heartbeat of 40 ms, the members' of 100 ms while idle, aligned and merged clock readings, fewer reports and health checks | 0.65 | |
+| Half the clients' checks while idle, and no poll of etcd without a call | 0.70 | Kept: wakeups of the Python loops fell from 1,100 to 935 a second. |
+| Readings unaligned again but held for the next 100 ms, and health checks as before | 0.76 | Kept |
+| etcd syncs its database once a second | 0.66 | Kept. 0.4.0 took 0.94 right afterward. |
+
+**Aligning the clock readings failed a second time.** Log time then moves in steps of 300 ms, and an idle gateway gets a round only every 600 ms. A `DELETE` of an unbound ID waits for that, and took
+0.65 s in the simulator. Holding a reading at the member gives most of the sharing, and under load the reading joins a gateway's write. Checking health and rate limits every 100 ms instead of 50 cost a
+flood one of its 158 tokens, so both stay.
+
+## Lookups
+
+An archive gave reads 40 to 90% of its loop, and fell to 40% whenever a slice was late. Rounds need no such protection, because each iteration of the loop does all their waiting work. Reads
+now get 0.5 ms per iteration. A miss also decoded its settlement three times and hashed the evidence for a tree of one leaf. That was an estimated fifth of it, which two runs on shared cores could not confirm.
+
+@LOOKUPS@
+
+## Not built
+
+| Option | Gain per batch, of about 190 ms on Zen 5 | Why not |
+| --- | --- | --- |
+| blst's shared Miller loop (`experiments/shared_miller_loop.py`) | 6 to 9 ms. A signer's two checks took 4.2, 5.7 and 5.7 ms instead of 5.4, 7.3 and 7.4. | Only the undeclared exports of the ckzg wheel offer it, and every certificate would depend on them. |
+| Signers delay the shares of an archive whose gateway awaits none | An estimated 9 to 12 ms | Each awaited round would carry two others, for about 4 ms of latency. Longer batch intervals buy nearly as much for that. |
+| Two signers stand by | An estimated 20 ms | A round waits for the slowest of three, and a failure costs a timeout. |
+| All committees sign one message over the six segments' hashes | An estimated 10 ms | A vote for one segment would count for another, unless each node has six keys. |
+| A signer keeps the draw's signature from a `Certify` | An estimated 2 ms | |
+| An archive writes its outcome rows on a thread | 3 µs per request | rocksdict's `write` holds the GIL. Sorting the keys, or a default column family, changed nothing. |
+| It ingests them as table files from a child | The same | A second path to durability, for a tenth of the loop. |
+
+## What stands in the way
+
+The batch rate. On the machine of the first table, a batch interval of 87 ms instead of 60 gave 19.6 batches a second instead of 27.0, and 12.0 CPU ms per answer instead of 14.7. The p50
+rose from 194 to 232 ms, and the p99 was 514 against 582. That is one run each. Extrapolated, 7.5 ms there would need about 8 batches a second, and a wait of up to 400 ms.
