@@ -5,7 +5,22 @@
 At 30,000 answers a minute the operator spent 12 to 15 CPU ms per answer, and the aim was 7.5. An idle network used 0.7 to 1.0 cores, and at 1,500,000 a minute
 the loops of archives and signers were nearly full. The [earlier](round-cost.md) [entries](ledger-loop.md) had made each step cheaper. This one removes steps.
 
-@RESULT@
+**The cost per answer did not fall against 0.4.0, and the aim is missed.** What the gateways' verifiers, the signers' loops and the log lost, the archive process and its hops had added.
+The versions alternated on 32 cores of an EPYC with only AVX2, under `venire bench --nodes 4000 --strategy withhold --duration 10`. Rows without a unit are CPU ms per answer.
+
+| | 0.4.0 | Version 4 |
+| --- | --- | --- |
+| The operator | 14.2, 13.8, and a collapse while the host withheld its cores | 13.7, 14.7, 13.7 |
+| Batches a second | 22.5, 25.6 | 26.7, 25.0, 27.0 |
+| p99, ms | 1,136, 757 | 533, 614, 480 |
+| Gateways' and archives' verifiers | 1.44, 1.48 | 0.80, 0.83, 0.81 |
+| Gateways' and archives' loops, with the key sets | 2.90, 2.79 | 3.60, 3.88, 3.51 |
+| Signers' loops, with the key sets | 2.05, 1.95 | 1.73, 1.85, 1.66 |
+| Signers' verifiers | 3.27, 3.41 | 3.49, 3.61, 3.62 |
+| The log | 1.54, 1.46 | 1.33, 1.51, 1.27 |
+| The operator at span 6, one run on the contended host | Collapsed | 12.2 |
+| Idle cores with 512 nodes (`benchmarks/idle.py`) | 1.01, 0.91, 0.95 | 0.78, 0.73, 0.72 |
+| A lone request's p50 there, ms | 65.3, 62.4, 61.1 | 68.8, 60.4, 59.1 |
 
 ## Where the time goes
 
@@ -57,7 +72,8 @@ comparison per writer. If that fails, or one write expires, each is made by itse
 | An interval set by the log's writes per second | Merging lowers that, so it would oscillate. |
 | **An interval set by the log's records per second** | Chosen. It is zero up to about 40 batches a second. |
 
-@CEILING@
+The gain at the ceiling is not measured here: it needs many gateways per member. Before the change, an archive's loop took 0.74 to 0.89 cores at 1,500,000 a minute, at about 200 rounds a second,
+and a profile put somewhat over half of it on rounds, batches and messages. The interval there is about 35 ms, so the three members start at most 85 writes a second, unless one is full.
 
 ## Idle
 
@@ -80,7 +96,11 @@ flood one of its 158 tokens, so both stay.
 An archive gave reads 40 to 90% of its loop, and fell to 40% whenever a slice was late. Rounds need no such protection, because each iteration of the loop does all their waiting work. Reads
 now get 0.5 ms per iteration. A miss also decoded its settlement three times and hashed the evidence for a tree of one leaf. That was an estimated fifth of it, which two runs on shared cores could not confirm.
 
-@LOOKUPS@
+**The aim of 5,000 a second is still missed.** With the first change, `benchmarks.archive lookups` got 2,440, 2,670 and 2,790 answers of 5,000 a second on the AVX2 machine, and 3,400 to 3,780 of 8,000.
+The submissions beside 5,000 were 99.9 to 100% certified, at a p99 of 2.1 to 2.3 s, and half of those beside 8,000 timed out. The earlier 1,700 to 2,300 are from another day. An archive's loop stayed at 0.70 cores although reads were
+rejected, so either it lacked a core or the gateway's own share for reads was the limit. I did not separate the two. On 16 shared Zen 5 cores with both changes, 2,800 and 3,300 were answered, but only 9 and 13% of the submissions.
+
+1,000 tenants with rate limits, at 30,000 a minute on those 16 cores, still cost nothing: every request was certified, at 0.12 rounds each and a p50 of 136 ms, against 0.12 and 131 without limits.
 
 ## Not built
 
