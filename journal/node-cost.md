@@ -246,3 +246,18 @@ Kernel TLS was not tried: this kernel lacks it, and Python 3.11 cannot enable it
 
 **What stands in the way.** At 256 requests a task takes 1.5 times as long as its layer kernel, which runs at the rate of the dot products. No other part exceeds 6%. A task makes about 115 Python calls, which take
 4 µs each with cold caches. Sending the salts as one string would save about 1.5%, on paper. What remains is fewer tasks and larger batches.
+
+### The whole network
+
+A 32-core EPYC with only AVX2 ran 4,000 nodes under the fault mix with `withhold`, alternating the versions. I had chosen the rate for a Zen 5, so it was a threefold overload, and shows no sustained rate. The limit was 159,000 to 178,000 a minute.
+
+| Phases of 12 s; three runs | 718f967, offered 200,000 | a5e51692, offered 200,000 | Its next phase, 235,000 |
+| --- | --- | --- | --- |
+| Certified a minute | 26,485; 38,885; 30,265 | 55,150; 57,175; 58,820 | 68,850; 73,540; 74,855 |
+| Nodes' CPU ms per answer | 37.7; 28.3; 26.7 | 25.3; 20.7; 21.7 | 20.3; 18.6; 17.6 |
+| Tasks per committee | | 52.7; 45.3; 48.6 | 41.2; 41.1; 42.5 |
+
+The report marked every run of 718f967 invalid, and one phase of the other's third run, because requests waited for connections. Much of the difference is therefore how the versions handle an overload.
+
+On 16 Zen 5 cores, 4,000 nodes and two gateways fell behind 85,000 a minute, in one run before Winograd's product: nodes took 8.6 ms per answer, at 44 tasks per committee and 239 requests per batch. With about 2.6 ms for the operator,
+32 such cores would saturate near 170,000 a minute, by extrapolation. 200,000 sustained needs about 8 ms in all, and 266,000 about 6, of which the layer kernel alone takes 4.3 at 42 tasks.
