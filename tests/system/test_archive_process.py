@@ -35,8 +35,8 @@ def check_recovery(cluster):
     certify_clause(cluster.config_path, url=url)
 
 
-def find_processes(cluster):
-    gateway = psutil.Process(cluster.processes.get_pid(NAME))
+def find_processes(cluster, name=NAME):
+    gateway = psutil.Process(cluster.processes.get_pid(name))
     [archive] = [child for child in gateway.children() if child.name() == "archive"]
     return gateway, archive
 
@@ -80,10 +80,14 @@ def test_crash_of_the_gateway_ends_even_a_paused_archive(cluster):
         wait_until(lambda: all(map(has_exited, processes)))
 
 
-def test_gateway_reports_its_paused_archive_and_recovers_without_a_restart(cluster):
+def test_gateway_serves_through_another_archive_and_recovers_without_a_restart(cluster):
     gateway, archive = find_processes(cluster)
+    _, second_archive = find_processes(cluster, "gateway-1")
+    _, third_archive = find_processes(cluster, "gateway-2")
     with pause_process(archive):
-        wait_until(lambda: not is_ready(cluster))
+        certify_clause(cluster.config_path, url=cluster.gateway_urls[0])
+        with pause_process(second_archive), pause_process(third_archive):
+            wait_until(lambda: not is_ready(cluster))
     wait_until(lambda: is_ready(cluster))
     assert find_processes(cluster) == (gateway, archive)
 
