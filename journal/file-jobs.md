@@ -146,3 +146,5 @@ The replay was too kind: plain HTTP, and whole responses at once. We gave it TLS
 
 The guess that the parent's 78 MB were the window's records was wrong, and the two middle changes gain nothing measurable in a first run. They are for the old path, where the parent reached 126 MB while it verified;
 their gain there was not measured. Each worker held 28 MB of imported modules, which the forks now share.
+
+On 8 cores, the plain replay of 500,000 then took 322 MB instead of 420, at 22,195 a second, and its resumption on the old path 342 MB instead of 436.

@@ -129,3 +129,18 @@ The same code gave MPNet 1.29 and 1.76, so the busy host's noise is larger than 
 ## DeBERTa
 
 Neither `microsoft/deberta-base` nor `microsoft/deberta-v3-base` could be downloaded, so it was not built.
+
+## On Zen 5
+
+After [the changes for a node's tasks](encoder-steps.md), with all cores busy. Ratios to the faster other runtime, alone and batched, in every run. The benchmark drew a few random lengths, whose mean was once 30 tokens and once 115,
+against 69 for the clauses. It now takes quantiles. The last column also has less of the interpreter's work per call, which gained 7% for one text of MiniLM.
+
+| Model | 30 to 34 tokens | 115 tokens | Quantiles, 65 to 76 tokens |
+| --- | --- | --- | --- |
+| MiniLM-L6 | 1.28, 1.37 | | 1.67, 1.39 |
+| MPNet-base | 1.39, 1.36 | | 1.44, 1.35 |
+| BERT-base | 1.34, 1.40 | | 1.46, 1.34 |
+| RoBERTa-base | 1.39, 1.26 | | 1.25, 1.15; with seven passes 1.33, 1.38 |
+| XLM-R-base | 1.31, 1.32 | 1.30, 1.38 | 1.38, 1.35 |
+
+So the aim of 1.3 is met by a few percent, which is less than the noise: one of RoBERTa's two runs misses it. The loop of the products has 77% of XLM-R's samples, and runs within a tenth of the dot product rate.

@@ -80,3 +80,17 @@ With the kernel limited to AVX2, five contracts took 39 ms a clause against 54 f
 
 The replacements differ from the float model's in 27 of the 75 contracts. A finished review of such a file is submitted again if the command is repeated. Keeping
 a bundle's own redaction would avoid that, but a bundle does not say whether a name was recognized or given, so dropping a `--redact-name` would have no effect.
+
+### On Zen 5
+
+Three contracts of CUAD with 1,488 clauses, on one core of a busy machine, alternated with 718f967: 5.7, 4.6 and 4.1 CPU ms a clause against 35.3, 32.9 and 30.8, or **6.2, 7.1 and 7.4 times**. Both versions made 2,269 replacements.
+The CPU probably explains most of the step from 4.5: since then the recognizer has only had [the encoder's changes](encoder-steps.md), which gain a base-sized model 1 to 2%. The 75 evaluation contracts were not run again, because the integer model's outputs are the same.
+
+## A room as a new user runs it
+
+On 8 Zen 5 cores that also ran 10 nodes, 510 contracts of `benchmarks.room` without redaction took 82 s and 541 MB, and their repetition 2.9 s. The first checkpoint came after 2.4 s, and the first progress after 4.0 s.
+With redaction they came after 3.0 and 3.8 s. Three faults showed:
+
+- Without a terminal, the first line of progress came 5 s after the start-up, and so always too late.
+- `hf_hub_download` contacted the hub even for a cached file of a fixed commit, and each worker logged that request.
+- One of the 510 failed with redaction, because its random part of a contract had a party's name only in capitals. That is the [stated rule](redaction.md#version-3), but it ended the benchmark.
