@@ -100,6 +100,9 @@ now get 0.5 ms per iteration. A miss also decoded its settlement three times and
 The submissions beside 5,000 were 99.9 to 100% certified, at a p99 of 2.1 to 2.3 s, and half of those beside 8,000 timed out. The earlier 1,700 to 2,300 are from another day. An archive's loop stayed at 0.70 cores although reads were
 rejected, so either it lacked a core or the gateway's own share for reads was the limit. I did not separate the two. On 16 shared Zen 5 cores with both changes, 2,800 and 3,300 were answered, but only 9 and 13% of the submissions.
 
+The gateway's share is the next thing to test. It gets one slice of 1 ms per iteration of its loop, which at 30 ms per iteration is 3% instead of 15. `experiments/archive/late_read_slices.patch`
+raises that to over 7% with a fake clock. It takes that time from a saturated executor, and I had no valid run of it with real processes, so it is not in the product.
+
 1,000 tenants with rate limits, at 30,000 a minute on those 16 cores, still cost nothing: every request was certified, at 0.12 rounds each and a p50 of 136 ms, against 0.12 and 131 without limits.
 
 ## Not built
