@@ -101,6 +101,8 @@ The eight modules of admission, batching and balancing still grew: from 1,378 li
 
 ## What remains
 
+[Sharing a pool with a backlog](shared-pool.md) has since changed the first, third and fourth of these.
+
 - `light-overload` has no clean run with the pacing's final limit. Its one run certified almost nothing, on 8 cores of a machine with a load average of 118. The cause is not established.
 - **A backlog beside interactive requests.** On 8 cores, the script gave 65% of the throughput at an interactive p99 of 2.3 s,
   and 82% at 1.8 s with the previous executor. The totals were 1,029 and 938 a second, on a busy machine. Nodes that share cores cannot let a task go first, and each

@@ -1,0 +1,87 @@
+# Sharing a pool with a backlog
+
+## Problem
+
+Beside 100 interactive requests a second, a bulk job kept 62% of its rate on 8 cores, and those requests had a p50 of 686 ms. The aim is 85% at a p99 of 500 ms.
+In a deal, the stage `verify` had a median of 498 ms.
+
+"Simulated" figures are from `python -m benchmarks.executor`, with one seed and, unless stated, dishonest nodes that are already known. Near a capacity, two seeds can differ by a third.
+The real ones are single windows of 6 or 7 s from one `venire infer --file` job on EPYC machines, under rules version 3, with the variant switched at run time.
+
+## The verifier's queue
+
+A verifier process held one job at a time, so it finished one job per iteration of its gateway's loop. A pool of 12 nodes has one verifier per gateway, and a batch had seven jobs.
+At 15 batches a second, any iteration above 10 ms made them queue beside an idle process. An idle verifier now gets its share of the queue, up to 16 jobs.
+A test shows the mechanism. The deal was not repeated with this change alone, and most of those jobs have since gone.
+
+## Pacing the backlog
+
+The window admitted a large batch whenever it had room, and the interactive requests that found it closed started small batches beyond it. The gateways' windows swung between 8 and 44 ms, and the
+load of the large batches lengthened the wait of the small ones.
+
+An open loop first showed what is possible. On the simulated 31 cores, whose backlog alone gets 148,000 a minute, equal batches every 150 ms gave 76% at a p99 of 709 ms. So on cores that nodes share, no pacing
+reaches both figures: a batch's fixed cost is that of 33 clauses, and a node cannot let a task overtake another node's.
+
+Now the window is turned into a rate, and each batch carries the interactive requests and what that rate has allowed.
+
+| Real: answers a second; interactive p50, p99 ms | 20 nodes, 32 cores | 12 nodes, 32 cores | 200 nodes, 32 cores | 20 nodes, 8 cores |
+| --- | --- | --- | --- | --- |
+| The backlog alone | 5,503 to 6,402 | 4,865; 5,293 | 2,148 | 2,355 |
+| Before, from 3 s after the interactive requests began | 6,162; 892, 1,490 | 4,721; 755, 1,088 | 1,573; 696, 1,381 | 2,110; 829, 1,701 |
+| A batch every 150 ms, a target of 120 ms | 5,312; 539, 765 | 3,912; 484, 668 | 1,534; 456, 1,070 | 976; 429, 855 |
+| Every 200 ms; on 8 cores, 250 | | | 1,617; 414, 635 | 1,702; 512, 763 |
+| Every 400 ms, less as it fills; a target of 90 ms; the full gain | 4,848; 466, 667 | 3,875; 444, 739 | | |
+| That with 0.4 of the gain | 4,868; 438, 597 | | | |
+| And a target of 40 ms | 4,463; 366, 513 | 3,763; 346, 526 | | |
+| Or the operator's delay counted in full | 4,893; 378, 495 | 3,984; 397, 559 | | |
+
+The kept target, 62 ms, lies between the measured ones. The operator's delay still counts only a third, or a slow log would starve a backlog again. A fixed interval fails where the batches' overhead fills the machine, so the wait follows the batch's size.
+
+On 4,000 nodes and 32 slower cores, with the final rules and one run each, an overload certified 69,000 a minute. A bulk call beside 6,000 interactive requests a minute gave 66,000 in all, at a p99 of 734 ms.
+
+## Each change alone
+
+| Change | Simulated case | Without | With |
+| --- | --- | --- | --- |
+| The pacing and the lower target | `backlog-beside-interactive`: a minute; p99 | 115,000; 1,405 ms | 112,000; 652 |
+| | 1,000 nodes on hosts that take half of the time, whose backlog alone gets 73,000 | 37,000; 931 | 37,000; 772 |
+| The first shared estimate lowers the window at once | Not measured alone. Without it, the real p99 was 2,059 ms from the third to the ninth second. | | |
+| A shared estimate is at most twice the size | `other-bursts`: the others' p99; the burst's | 810; 1,260 ms | 435; 2,655 |
+| Running batches lengthen the pacing | `step` to 80% of the capacity: the worst second's p99 | 1,447 ms | 906 with a factor of n, 776 with 2n |
+| The interval shrinks as a batch fills, with that rule and a base of 60 ms | `peak`: batches a second; p99 | 28; 193 ms | 29; 184 |
+| A batch below the mean cost weighs less | `heavy-and-short`: members asked | 77, on 1,000 nodes | 37, on 400 |
+| The timeout allows for a step of the longest task | The same: the short clauses' p99 | 502 ms | 247 |
+| An extension may have 25% for long tasks; measured at 20 and 30% | Members asked; p99: `emulated` on 1,000 nodes | 44.5; 1,514 ms | 39.6; 1,660 |
+| | `bert` | 39.3; 2,143 | 34.9; 2,250 |
+| | `minilm-unequal` | 38.1; 1,120 | 34.7; 1,319 |
+| Under congestion, only repeated lateness excludes a member | 12 gateways, saturated equal machines: excluded; signers | 33.2%; 40.0 | 27.5%; 38.2. Without any such exclusion 25.7%; 37.1 |
+
+Short batches overtake a heavy model's at the nodes. Each counted as an eighth of a window's samples, so they opened it to nearly three times what the pool could carry.
+
+Only 0.3 members of an emulated committee timed out, although 1.8 were skipped. The others were slow members that a quorum with redundant ones had passed. So the tasks came from the redundancy, and not from the balancing, as I had assumed.
+
+Real results of these rules, one run each: a step from idle to 90% of the 69,000 a minute had a p99 of 819 ms over its 10 s. The emulated pool on 256 cores had 48.0 tasks per committee, against 50.2 on other machines.
+In `noisy-tenant` the others' slowest request took 0.82 s.
+
+## Options that failed
+
+| Option | Result |
+| --- | --- |
+| A worker's task overtakes its gateway's checks at a node | Real: 4,848 against 4,877 a second, and a p99 of 667 against 637 ms. The promises already let it pass other gateways' tasks. |
+| The wait of 400 ms follows the share of a model's own full batch | One batch then was a whole window, and a simulated pool of 20 slow nodes fell to 61% of its rate. |
+| Requests behind their own tenant's burst do not make the pool shared | They then took over 1.5 s. |
+| Each exclusion raises the limit for the next | One or two fewer tasks for `bert` and `minilm-unequal`, but 46.8 instead of 43.1 for `emulated`. |
+| An extension has 1% for short tasks | `peak`: 184 against 188 ms, for 2.6 more tasks. |
+| Deleting the higher target of a gateway that is slower than its peers | p99 in five pairs, with and without: 2,038, 2,119; 1,950, 1,821; 2,368, 2,489; 3,873, 4,665; 2,853, 2,151 ms. It stays, since nothing else gives a restarted gateway's bulk items their share. That case was not run. |
+
+One real pair remains unexplained. With 1,000 emulated nodes on 8 saturated cores, the executor certified 46% and its predecessor 88%, with 5.7 and 2.0 skips per committee. The exclusion for lateness, which had just been
+added and now needs a repetition, is my guess. The simulator's overloads of that pool vary too much between seeds to confirm it.
+
+## What stands in the way
+
+- **85% at 500 ms.** Small pools reach about 80% at 500 to 600 ms. A batch's six serial hops take 150 ms at that load. Where thousands of nodes share cores, see the open loop above.
+- **The operator's cost at 30,000 a minute.** It needs about 20 batches a second. That raises the simulated p99 from 188 to 225 ms. Only [slots](batch-slots.md) avoid this trade-off, and plain clients ignore them.
+- **429 within 200 ms, from the start.** A burst that fits its deadline must be admitted. At ten times the capacity, an overload looks the same for 1.1 s, and it is recognized after 2.5 s.
+- **A burst's own tenant.** Its requests that arrive during the burst cannot be told from it, and are over 1% in `bursts`.
+- **A step to 90%** has a simulated p99 of 1.1 s, which is that of the steady state.
+- **The executor has more rules than before.** The pacing added to the window, and replaced nothing.
