@@ -56,6 +56,16 @@ On 4,000 nodes and 32 slower cores, with the final rules and one run each, an ov
 | | `minilm-unequal` | 38.1; 1,120 | 34.7; 1,319 |
 | Under congestion, only repeated lateness excludes a member | 12 gateways, saturated equal machines: excluded; signers | 33.2%; 40.0 | 27.5%; 38.2. Without any such exclusion 25.7%; 37.1 |
 
+Each row compares two variants of the version of its time. These ran on the final one, under rules version 4:
+
+| Simulated | Result |
+| --- | --- |
+| `backlog-beside-interactive` | 66% of 152,000 a minute, at a p99 of 590 ms |
+| `other-bursts` | The others' p99 is 394 ms, and the burst's 2,526 |
+| `long-texts`, 1,500 nodes | 17,400 a minute; the short clauses' p99 is 589 ms |
+| `heavy-and-short`, 400 nodes | 55% of the heavy model's limit; the short clauses' p99 is 210 ms |
+| `stall`, 1,000 nodes | A p99 under 1 s from 3 s after the stall. The backlog drains more slowly beside the other tenant: its worst p99 of 5 s is 9.6 s, against 8.7 before. |
+
 Short batches overtake a heavy model's at the nodes. Each counted as an eighth of a window's samples, so they opened it to nearly three times what the pool could carry.
 
 Only 0.3 members of an emulated committee timed out, although 1.8 were skipped. The others were slow members that a quorum with redundant ones had passed. So the tasks came from the redundancy, and not from the balancing, as I had assumed.
@@ -83,5 +93,5 @@ added and now needs a repetition, is my guess. The simulator's overloads of that
 - **The operator's cost at 30,000 a minute.** It needs about 20 batches a second. That raises the simulated p99 from 188 to 225 ms. Only [slots](batch-slots.md) avoid this trade-off, and plain clients ignore them.
 - **429 within 200 ms, from the start.** A burst that fits its deadline must be admitted. At ten times the capacity, an overload looks the same for 1.1 s, and it is recognized after 2.5 s.
 - **A burst's own tenant.** Its requests that arrive during the burst cannot be told from it, and are over 1% in `bursts`.
-- **A step to 90%** has a simulated p99 of 1.1 s, which is that of the steady state.
+- **A step to 90%** has a simulated p99 of 1.1 to 1.2 s. The window is open within 0.3 s, so that is the queueing of cores that are 90% busy.
 - **The executor has more rules than before.** The pacing added to the window, and replaced nothing.
