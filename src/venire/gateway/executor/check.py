@@ -253,7 +253,8 @@ class Check:
                 duration_ms = max(
                     duration_ms, promise.duration_ms + now_ms - promise.finish_time_ms
                 )
-                self._record_promise(node, now_ms, now_ms)
+                if was_awaited:  # Otherwise its timeout has counted this lateness.
+                    self._record_promise(node, now_ms, now_ms)
             else:
                 self._record_response(node, now_ms, finish_ms=0.0, is_late=not was_awaited)
             self._record_duration(node, duration_ms)
