@@ -146,6 +146,8 @@ The new version had the first five rows. The p99 covers 1 s before the crash to 
 
 A host disturbed the first old run. Starting all killed nodes at once starves the others completely, for 16 s on 16 cores, because a node lowers its priority only once it has started. That probably explains the failures after each restart in the first table of this entry.
 
+Ten crashes in a row ran only in the simulator, on 1,000 nodes at 15,000 a minute without a stall. The p99 of their 5 s was 1,020 ms for the first, 878 for the tenth, and at most 1,063.
+
 **These rules have a cost under a heavy overload.** `heavy --nodes 1000 --rate 15000 --duration 12` is bistable: its checks last as long as a task lives. By seed, it certified 9,910, 7,535 and 7,890 a minute before, and 6,460, 8,155 and 6,160 with them.
 They now apply only while at most two fifths of a committee acknowledge, which gave 9,330, 6,430 and 6,190. The window and the workers had changed too, and I did not separate those. On 500 nodes all variants were within 4,070 and 4,480.
 
@@ -163,6 +165,9 @@ Under `withhold` the first case has 93 ms, and 1,042 and 746. From idle, the oth
 
 The first version allowed for 4 tasks of the draw's own size. A small batch on a busy heavy pool then excluded honest members, which took the places of the slow ones above the floor: a p99 of 5,568 ms instead of 1,415. The allowance now follows the
 longest recent task. So a feigned queue of up to 8 heavy tasks is still free, and costs that pool a p99 of 2.1 s instead of 1.5.
+
+On 256 saturated cores, a version without the limit of two fifths probably excluded honest members at random: about 700 were left out. Under congestion only repeated lateness now counts. On 11 saturated
+simulated machines, a quorum then has 38.2 signers, against 37.6 without the rule. `feign-queue` takes longer to find: a p99 of 1,900 and then 857 ms in the first case.
 
 ## Colluding workers
 
