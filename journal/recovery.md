@@ -146,10 +146,12 @@ The new version had the first five rows. The p99 covers 1 s before the crash to 
 
 A host disturbed the first old run. Starting all killed nodes at once starves the others completely, for 16 s on 16 cores, because a node lowers its priority only once it has started. That probably explains the failures after each restart in the first table of this entry.
 
+`mass-failure`, `mass-withholding` and `failing-caches` had no violation on 8 cores, and the first resumed after 0.32 s.
+
 Ten crashes in a row ran only in the simulator, on 1,000 nodes at 15,000 a minute without a stall. The p99 of their 5 s was 1,020 ms for the first, 878 for the tenth, and at most 1,063.
 
 **These rules have a cost under a heavy overload.** `heavy --nodes 1000 --rate 15000 --duration 12` is bistable: its checks last as long as a task lives. By seed, it certified 9,910, 7,535 and 7,890 a minute before, and 6,460, 8,155 and 6,160 with them.
-They now apply only while at most two fifths of a committee acknowledge, which gave 9,330, 6,430 and 6,190. The window and the workers had changed too, and I did not separate those. On 500 nodes all variants were within 4,070 and 4,480.
+They now apply only while at most two fifths of a committee acknowledge, which gave 9,330, 6,430 and 6,190, and 9,330, 6,375 and 8,785 once one late promise counted only once. The window and the workers had changed too, and I did not separate those. On 500 nodes all variants were within 4,070 and 4,480.
 
 ## Feigned queues
 
@@ -162,6 +164,8 @@ A vote cannot disprove a stated queue, so the lie gets a price instead: the memb
 | From idle to 30,000 a minute, `feign-queue`: mean check; p99 | 99; 326 | 52; 286 |
 
 Under `withhold` the first case has 93 ms, and 1,042 and 746. From idle, the other ten strategies had a p99 of 195 to 291 ms in their worst 5 s before this change.
+
+Beside a gateway that asks for twice each node's time, a heavy pool at a quarter of its limit certifies everything, with a p99 of 1.8 s and 53 members asked.
 
 The first version allowed for 4 tasks of the draw's own size. A small batch on a busy heavy pool then excluded honest members, which took the places of the slow ones above the floor: a p99 of 5,568 ms instead of 1,415. The allowance now follows the
 longest recent task. So a feigned queue of up to 8 heavy tasks is still free, and costs that pool a p99 of 2.1 s instead of 1.5.
@@ -180,7 +184,7 @@ The simulator's `capture-workers` does that. No real strategy does, because no n
 | A random one of the faster half | All; 184 | 99%; 6,041 | Fails `test_distant_nodes_are_not_late` |
 | A random signer | All; 183 | All; 2,570 | Fails it too |
 | That, or a far nearer signer | | All; 2,570 | 658; fails it too |
-| **A random signer, and near first voters join the first workers** | As the third row, not repeated | Not repeated | 617 |
+| **A random signer, and near first voters join the first workers** | All; 186 | All; 2,540 | 617 |
 
 Any preference for the second worker can be won by the dishonest, and a bound from the votes' times would misjudge a worker that uploads large activations. Without an attack, a heavy batch executes in 214 ms instead of 187.
 So the second worker stays, although dropping it would save 1 task in 42: it is what bounds a first worker with a good record.
