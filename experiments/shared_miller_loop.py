@@ -10,16 +10,21 @@ journal/operator-cost.md.
 import ctypes
 import time
 from ctypes import c_char_p, c_size_t, create_string_buffer
+from functools import cache
 from importlib.util import find_spec
 
 from venire.protocol import bls
 
-BLST = ctypes.PyDLL(find_spec("ckzg").origin)
 MESSAGES = [bytes([index]) * 32 for index in range(6)]
 
 
+@cache
+def load_blst():
+    return ctypes.PyDLL(find_spec("ckzg").origin)
+
+
 def call_blst(name, size_bytes, *arguments):
-    getattr(BLST, name)(result := create_string_buffer(size_bytes), *arguments)
+    getattr(load_blst(), name)(result := create_string_buffer(size_bytes), *arguments)
     return result.raw
 
 
@@ -39,8 +44,8 @@ def verify_with_shared_loop(key_groups, signature, negated_generator):
     affine = call_blst("blst_p1s_to_affine", 6 * 96, build_array(points), c_size_t(6))
     arrays = build_array(keys), build_array([total, affine])
     product = call_blst("blst_miller_loop_n", 576, *arrays, c_size_t(7))
-    is_one = BLST.blst_fp12_is_one(call_blst("blst_final_exp", 576, product))
-    return bool(is_one & 1 and BLST.blst_p1_affine_in_g1(total) & 1)
+    is_one = load_blst().blst_fp12_is_one(call_blst("blst_final_exp", 576, product))
+    return bool(is_one & 1 and load_blst().blst_p1_affine_in_g1(total) & 1)
 
 
 def time_check(function, *arguments):
