@@ -112,3 +112,11 @@ def test_stall_of_the_log_changes_neither_the_window_nor_the_load():
     while stalled_plans.intersection(scheduler.plans):
         network.clock.run_until(network.clock.now_ms + 10)
     assert stalled_plans and scheduler.window.size_ms >= size_ms and scheduler.delays.load < 0.25
+
+
+def test_batches_of_a_heavy_model_grow_while_the_log_is_the_limit():
+    load = Load("heavy", 1_500, model="emulated")
+    case = replace(VOLUNTEERS, loads=(load,), strategy="none", commit_ms=220, duration_s=10)
+    _, results = run_case(case)
+    assert None not in results["heavy"]
+    assert max(results["heavy"]) < 5_000

@@ -89,6 +89,7 @@ class Delays:
         self.base_times = BaseTimes()
         self.round_trip_ms = 0.0  # The pool's.
         self.load = 0.0  # The mean of the latest batches.
+        self.draw_delay_ms = 0.0  # The latest.
         self._loop_lag_ms = 0.0
 
     def record_timer(self, interval_ms: float) -> None:
@@ -102,6 +103,8 @@ class Delays:
         duration_ms = max(duration_ms - known_ms - self.round_trip_ms * (stage == "check"), 0.0)
         delay_ms = self.base_times.measure_delay_ms(stage, batch.model_id, duration_ms)
         batch.delays_ms[stage] += delay_ms
+        if stage == "draw":
+            self.draw_delay_ms = delay_ms
 
     def record_batch(
         self, batch: BatchDelays, *, max_task_ms: float, is_pool_shared: bool, is_minimal: bool

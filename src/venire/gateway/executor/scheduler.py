@@ -343,11 +343,15 @@ class Scheduler:
             # It cannot grow, and waits only so that the batches in transit are evenly spaced.
             return waited_ms >= interval_ms * (1 - 1 / self.count_overlapping_batches())
         cost_ms = min(cost_ms, limit_ms)
-        interval_ms *= 1 - min(cost_ms / full_ms, 1) / 2
+        free_share = max(1 - cost_ms / full_ms, 0)
+        interval_ms *= (1 + free_share) / 2
         if not self.plans:
             network_count = (self._last_request_count - 1) * self.window.gateway_count
             interval_ms *= min(network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS, 1.0)
-        return waited_ms >= max(interval_ms, loaded_ms * (1 - cost_ms / FULL_BATCH_COST_MS))
+        # A batch that costs more than FULL_BATCH_COST_MS saves the nodes nothing by growing, but
+        # still relieves the log.
+        log_ms = min(loaded_ms, self.delays.draw_delay_ms) * free_share
+        return waited_ms >= max(interval_ms, loaded_ms * (1 - cost_ms / FULL_BATCH_COST_MS), log_ms)
 
     def _compute_loaded_interval_ms(self, model_id: bytes) -> float:
         """Return the interval between the smallest batches.
