@@ -71,7 +71,10 @@ Short batches overtake a heavy model's at the nodes. Each counted as an eighth o
 Only 0.3 members of an emulated committee timed out, although 1.8 were skipped. The others were slow members that a quorum with redundant ones had passed. So the tasks came from the redundancy, and not from the balancing, as I had assumed.
 
 Real results of these rules, one run each: a step from idle to 90% of the 69,000 a minute had a p99 of 819 ms over its 10 s. The emulated pool on 256 cores had 48.0 tasks per committee, against 50.2 on other machines.
-In `noisy-tenant` the others' slowest request took 0.82 s.
+In `noisy-tenant` the others' slowest request took 0.82 and 1.24 s in two runs. `light-overload` passed twice, with delays of 1.08 and 1.31 s of the allowed 1.5.
+
+The change to lateness then ran on 256 cores with 20 gateways, once each. Before it, 450,000 and 600,000 a minute had 50.6 and 50.2 tasks per committee and over 600 honest members excluded. With it, 520,000 had 44.2 and 202.
+Without any balancing, that rate had 50.9 tasks, and only 92.5% were certified.
 
 ## Options that failed
 
@@ -84,8 +87,13 @@ In `noisy-tenant` the others' slowest request took 0.82 s.
 | An extension has 1% for short tasks | `peak`: 184 against 188 ms, for 2.6 more tasks. |
 | Deleting the higher target of a gateway that is slower than its peers | p99 in five pairs, with and without: 2,038, 2,119; 1,950, 1,821; 2,368, 2,489; 3,873, 4,665; 2,853, 2,151 ms. It stays, since nothing else gives a restarted gateway's bulk items their share. That case was not run. |
 
-One real pair remains unexplained. With 1,000 emulated nodes on 8 saturated cores, the executor certified 46% and its predecessor 88%, with 5.7 and 2.0 skips per committee. The exclusion for lateness, which had just been
-added and now needs a repetition, is my guess. The simulator's overloads of that pool vary too much between seeds to confirm it.
+## A heavy model and a saturated log
+
+With 1,000 emulated nodes on 8 saturated cores, the executor certified 46% and its predecessor 88%, with 5.7 and 2.0 skips per committee. After the change to lateness it certified 72%, with 3.4, on a busier machine.
+Each is one run, and the rest of the difference is unexplained.
+
+The search for it found an older fault. Load lengthened the pacing only of batches that cost less than 256 clauses, which no batch of a heavy model does. With a log that takes 110 ms per commit, each simulated gateway kept
+30 to 40 tiny batches in flight, until all commits timed out. A partial batch now also waits for the latest draw's delay. At 7,500 a minute, two seeds gave about 5,500 and 6,000, against 1,080 and 3,655.
 
 ## What stands in the way
 
