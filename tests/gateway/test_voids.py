@@ -265,4 +265,6 @@ def test_flood_of_deletions_costs_a_waiting_request_a_retry_and_not_its_id(
     start_time_s = cluster.loop.now_s
     assert count_statuses(cluster, call) == {503: 1}
     assert cluster.loop.now_s - start_time_s < 5
+    assert not cluster.gateways[cluster.machines[holder].process].driver.requests
+    assert clients.wait_for_service(timeout_s=2)  # The blocked tasks have made nodes suspect.
     assert call_gateway(clients, cluster.machines[holder], "id", "text").reply.status == "certified"

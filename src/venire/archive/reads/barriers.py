@@ -16,6 +16,7 @@ from venire.feed.calls import Answer, Caller, Cancel, Failure, Read, Result
 from venire.feed.errors import PrunedError, UnavailableError, UnknownRequestError
 from venire.feed.interface import CallKey, RoundUpdate
 from venire.ledger.schema import Outcome
+from venire.protocol.entries import Accept
 from venire.runtime import BackgroundTasks
 
 _PRUNED_DETAIL: Final = "this request's text and output have been pruned"
@@ -79,6 +80,12 @@ class LedgerReads:
             del self._reads[call.request_key]
 
     def handle_round(self, update: RoundUpdate) -> None:
+        for logged in update.completed.entries:
+            if not logged.is_valid and isinstance(logged.entry, Accept):
+                # A read that was sent as appended would wait for a binding that never comes.
+                for key in filter(self._reads.__contains__, logged.entry.request_keys):
+                    for (caller, _), read in self._reads[key].items():
+                        self._queue_barrier_read(caller, read)
         for keys in (update.completed.finished_keys, update.completed.bound_keys):
             for key in filter(self._reads.__contains__, keys):
                 for (caller, _), read in list(self._reads[key].items()):

@@ -23,6 +23,7 @@ from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.monitoring.health import Health
 from venire.gateway.source.rounds import RemoteStore
+from venire.protocol.entries import Accept
 
 # Shedding this many requests blocks the loop for about 10 ms.
 _MAX_SHED_COUNT: Final = 2048
@@ -115,6 +116,19 @@ class UnappendedRequests:
         self._reads.cancel_read(caller, cancel)
 
     def handle_round(self, update: RoundUpdate) -> None:
+        for logged in update.completed.entries:
+            entry = logged.entry
+            if (
+                not logged.is_valid
+                and isinstance(entry, Accept)
+                and entry.gateway == self._store.name
+            ):
+                # As behind the void horizon. Nothing is bound, so the clients retry.
+                self._driver.remove_requests(
+                    filter(self._driver.requests.__contains__, entry.request_keys)
+                )
+                self._release_reads(entry.request_keys)
+                self._reads.release_reads(entry.request_keys)
         # A round can overtake the log's confirmation of an append.
         self._release_reads(update.completed.bound_keys)
 
