@@ -261,3 +261,14 @@ The report marked every run of 718f967 invalid, and one phase of the other's thi
 
 On 16 Zen 5 cores, 4,000 nodes and two gateways fell behind 85,000 a minute, in one run before Winograd's product: nodes took 8.6 ms per answer, at 44 tasks per committee and 239 requests per batch. With about 2.6 ms for the operator,
 32 such cores would saturate near 170,000 a minute, by extrapolation. 200,000 sustained needs about 8 ms in all, and 266,000 about 6, of which the layer kernel alone takes 4.3 at 42 tasks.
+
+The last comparison ran 1,000 nodes on 16 Zen 5 cores of a busy machine, with `--strategy withhold --warm-up 10 --duration 15 --connections 2400`. Each cell is one run, and includes every other change between the commits.
+
+| | 718f967 | 535e5697 |
+| --- | --- | --- |
+| 75,000 a minute: certified; p50, p99 ms | All; 951, 2,647 | All; 763, 1,390 |
+| CPU ms per answer: nodes; all. Requests per batch | 7.9; 12.2. 84 | 7.6; 11.7. 111 |
+| **Emulated** AVX2, 39,000 a minute: certified; p50, p99 ms | 75%; 1,674, rejected | All; 802, 1,557 |
+| CPU ms per answer: nodes; all. Requests per batch | 21.7; 30.2. 38 | 17.9; 23.7. 74 |
+
+With VNNI an answer costs only 4% less than in 0.4.0, which is within the noise of one pair of runs. Neither phase met a p99 of 1 s, with under one core idle.
