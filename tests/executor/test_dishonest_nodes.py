@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from tests.simulation.checks import list_reachable_objects
 from tests.support.fakes import FAKE_MANIFEST
-from venire.gateway.executor.effects import BatchReport, SendTask
+from venire.gateway.executor.effects import AppendEntry, BatchReport, SendTask
+from venire.protocol.entries import Settle
 from venire.protocol.messages import Claim, Decline, Vote
 from venire.protocol.policy import ModelSettings
 
@@ -177,3 +178,25 @@ def test_memory_does_not_grow_with_requests_and_churn(create_network):
     network = create_network(rules_version=1)
     object_counts = [count_objects_after_churn() for _ in range(3)]
     assert object_counts[-1] < 1.2 * object_counts[0]
+
+
+def test_forged_vote_of_an_abandoned_batch_is_evicted_after_its_repetition(create_network):
+    def forge_first_vote(node, task):
+        if task.draw is None or forgers:
+            return network.compute_reply(node, task)
+        forgers.append(node)
+        return network.forge_reply(node, task)
+
+    def spoil_first_settlement(effect):
+        if isinstance(effect, AppendEntry) and isinstance(effect.entry, Settle) and not spoiled:
+            spoiled.append(replace(effect.entry, randomness=bytes(48)))
+            assert not network.log.append_entry(spoiled[0], effect.payload)
+            return False
+        return True
+
+    network, forgers, spoiled = create_network(), [], []
+    network.set_behavior(network.nodes, forge_first_vote)
+    network.filter_effect = spoil_first_settlement
+    network.assert_certified([network.infer("text")])
+    network.run_for(500)
+    assert spoiled and network.ledger.counters.eviction_count == 1

@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
-from typing import Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
@@ -46,6 +46,8 @@ _TIMERS_PER_TASK: Final = 16
 # A batch is abandoned once this share of the roster has disconnected, which would more than double
 # its committees. The dishonest fifth cannot cause that.
 _MAX_LOST_SHARE: Final = 1 / 4
+
+SignedExecution: TypeAlias = tuple[Execution, Draw | None, dict[NodeRecord, bytes]]
 
 
 class GatewayIdentity(NamedTuple):
@@ -149,6 +151,9 @@ class Batch:
         # The settled evidence and its log position.
         self._settlement: tuple[Evidence, int] | None = None
         self._has_unaudited_replies = False
+        self.input_root = input_tree.root
+        # Those of abandoned batches with the same requests.
+        self.earlier_executions: list[SignedExecution] = []
         self._collected_proofs: set[Evict] = set()
 
     def get_commitment(self) -> bytes | None:
@@ -440,7 +445,7 @@ class Batch:
         self._has_unaudited_replies = False
         evidence, position = self._settlement
         proofs = []
-        for execution, draw, signatures in self._iterate_signed_executions():
+        for execution, draw, signatures in self.iterate_signed_executions():
             for node, signature in signatures.items() if evidence.contradicts(execution) else ():
                 proof = Evict(
                     public_key=node.public_key,
@@ -454,9 +459,8 @@ class Batch:
                     proofs.append(proof)
         return proofs
 
-    def _iterate_signed_executions(
-        self,
-    ) -> Iterator[tuple[Execution, Draw | None, dict[NodeRecord, bytes]]]:
+    def iterate_signed_executions(self) -> Iterator[SignedExecution]:
+        yield from self.earlier_executions
         for claim in self._pipeline.list_claims():
             for execution, signature in claim.iterate_segments():
                 yield execution, None, {claim.worker: signature}

@@ -16,7 +16,7 @@ from venire.gateway.executor.announcements import (
     PeerBatches,
     contains_requests,
 )
-from venire.gateway.executor.batch import Batch, GatewayIdentity
+from venire.gateway.executor.batch import Batch, GatewayIdentity, SignedExecution
 from venire.gateway.executor.effects import (
     AnnounceBatch,
     AppendEntry,
@@ -41,6 +41,7 @@ from venire.protocol.messages import Acknowledgement, TaskReply
 
 # The ID of a job that belongs to no batch.
 _EVICTION_JOB_ID: Final = 0
+_MAX_ABANDONED_COUNT: Final = 64  # Of batches, and of the executions of each.
 # The low bits of a task or job ID count within its batch.
 _BATCH_ID_SHIFT: Final = 16
 # The period of readmissions, pings and batch timeouts, and the first pause after a failed batch.
@@ -85,6 +86,9 @@ class Executor:
         self._log_time_ms = 0
         self._round_time_ms = now_ms  # When the latest round arrived.
         self._evictions: dict[bytes, list[Evict]] = {}  # Unverified, by public key.
+        # By input root, the oldest first. A voter that one of them has quarantined is not asked
+        # again, so only its earlier signature can evict it.
+        self._abandoned_executions: dict[bytes, list[SignedExecution]] = {}
         self._retry_delay_ms = MAINTENANCE_INTERVAL_MS
         self._timer_time_ms = self._progress_time_ms = self._sweep_time_ms = now_ms
         self._maintenance_time_ms = self._eviction_time_ms = self._retry_time_ms = now_ms
@@ -315,6 +319,7 @@ class Executor:
     ) -> list[Effect]:
         if logged.is_valid and isinstance(logged.entry, Settle):
             self._progress_time_ms, self._retry_delay_ms = now_ms, MAINTENANCE_INTERVAL_MS
+            batch.earlier_executions = self._abandoned_executions.pop(batch.input_root, [])
             report = batch.handle_settlement(logged.entry.evidence, logged.position, now_ms)
             self._collect_evictions(batch, now_ms)
             announcement = replace(self._announcements[batch], is_settled=True)
@@ -355,6 +360,11 @@ class Executor:
                 self._abandon_batch(batch, now_ms)
 
     def _abandon_batch(self, batch: Batch, now_ms: float) -> None:
+        abandoned = self._abandoned_executions
+        executions = [*abandoned.pop(batch.input_root, ()), *batch.iterate_signed_executions()]
+        abandoned[batch.input_root] = executions[-_MAX_ABANDONED_COUNT:]
+        if len(abandoned) > _MAX_ABANDONED_COUNT:
+            del abandoned[next(iter(abandoned))]
         self._postpone_batches(now_ms)
         self._close_batch(batch, now_ms)
 
