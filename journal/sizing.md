@@ -24,7 +24,14 @@ a batch's work takes over. The constants of the disk reproduce the 546 and 233 b
 
 ## The check
 
-[The manual](../docs/sizing.md#accuracy) compares four runs with MiniLM. They were visible during the fit. Two constants come from them: the half of the idle
+| Run of MiniLM; estimate and measurement | Operator's cores | Volunteers' cores | Sent to nodes per answer | A gateway's memory, MB |
+| --- | --- | --- | --- | --- |
+| Span 6, 515 a minute, 4,000 nodes on Zen 3 | 2.0; 2.3 | 8.5; 12.9 | 42; 46 kB | 410; 384 |
+| Span 1, the same | 2.7; 3.3 | 9.8; 14.1 | 5.2; 6.7 MB | 410; 379 |
+| Span 6, 260 a minute, 1,000 nodes on Ice Lake | 1.8; 1.5 | 2.9; 2.6 | 37; 32 kB | 215; 207 |
+| Span 3, 1,370 a minute, which saturated the Zen 3 | 4.2; 2.9 | 22; 26 | 1.1; 1.1 MB | 410; 382 |
+
+These four runs were visible during the fit. Two constants come from them: the half of the idle
 cost that follows the number of nodes, and the memory per node. The model's measured costs were multiplied by 1.12, for the tokens of the request ID that the benchmark adds to each text.
 
 - **The aim of 30% is met** for the operator's cores, the bytes sent and the memory, in the three runs that did not saturate their machine.
@@ -33,3 +40,18 @@ cost that follows the number of nodes, and the memory per node. The model's meas
 - **Saturation is not modelled.** At span 3 the scheduler made 6.6 batches a second instead of 23, so the operator's estimate was 42% too high. On 256 overloaded cores
   at 23,000 a minute it was 4.9 against 5.9, with the Zen 3's speed assumed, but that hides 41% too little for gateways and 46% too much for signers.
 - No run checks a base-sized model. BERT-base took 87 ms on that Zen 3, which has no VNNI, and 300 a minute already overloaded it.
+
+## A second fit
+
+On Zen 5, the unchanged estimate gave 163 volunteers' cores and 5.1 of the operator for BERT-base on 256 cores, against 169 and 5.5. In three small networks it was 0.3 to 0.4 cores too low for the operator, or 29 to 42%,
+so the idle costs rose by 395 ms a second. [An encoder's tasks](encoder-steps.md) then became 12 to 22% cheaper, and the volunteers' factor fell from 1.8 to 1.6. [The manual](../docs/sizing.md#accuracy) has the result: all within 30%, one of them barely,
+but on the runs that were fitted. Two runs on 8 cores were discarded, because other programs took a sixth of those cores and the pool failed 12 and 55% of the requests.
+
+- **The larger error is the command's own timing.** The same MiniLM took 2.3 to 4.0 ms within 20 minutes, presumably by whether the core's other thread was busy. No factor fits both cases.
+- For MiniLM at 29,854 and 37,834 a minute on 256 Zen 4 cores, the volunteers used 156 and 203 cores. The command did not run there. Scaled to the 6.35 ms that the benchmark measured, it would give about 208 and 263, or 33 and 30% too much.
+- For the shipped model at span 1 and 30,000 a minute on many machines, it gave 8.0 against 15.7, before the factor fell.
+
+## The operator's time per answer
+
+`venire bench --nodes 4000 --rate 30000 --span 6 --segment-ms 3.5 --strategy withhold --duration 30 --warm-up 15`, with CUAD's clauses, on 16 Zen 5 cores beside a test suite. In one run, this **emulated** pool certified everything at a p99 of 2.2 s,
+and the operator spent **14.0 CPU ms** per answer, against 18 to 21 for running BERT-base in batches. Signers took 5.6 of them, in 48 batches a second of 10 requests each. The outputs are the shipped model's, so the cost of 768 numbers per reply is missing.

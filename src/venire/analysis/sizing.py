@@ -93,7 +93,7 @@ _NODE_COSTS_MS: Final = Traffic(
     seconds=0, nodes=0.12, requests=0, batches=0, tasks=0.72, sent_megabytes=2
 )
 # A node's execution, with its hashing, cold caches and busy neighbors, over one on an idle core.
-_BUSY_FACTOR: Final = 1.8
+_BUSY_FACTOR: Final = 1.6
 
 # The scheduler's pacing, and the work at which it ends a batch: (6 + 4 span) segments in 2.5 s.
 _PACED_BATCHES_PER_S: Final = 29
