@@ -24,7 +24,8 @@ STATES = {
 COVERAGE_EVENTS = (
     "started from a checkpoint",
     "the backfill is complete",
-    "dropped the rounds",
+    "deleted the rounds",
+    "skipped the pruned rounds",
     "fetching the key set",
     "rebuilding the key set",
     "node evicted",
@@ -439,15 +440,14 @@ def check_public_log(directory, replies_path):
                 (result.stdout + result.stderr)[-400:]
             )
     for kind in ("rounds", "epochs"):
-        contents = [
-            b"".join(
-                path.read_bytes()
-                for path in sorted((export / kind).iterdir(), key=lambda path: int(path.stem))
-            )
-            for export in exports
-        ]
-        if not all(max(contents, key=len).startswith(content) for content in contents):
-            violations["C17: the exports differ"].append(kind)
+        rows = {}  # By number, because archives prune at different times.
+        for path in directory.glob(f"export-*/{kind}/*.jsonl"):
+            for row in read_rows(path):
+                number = row["header"]["round"] if kind == "rounds" else row["epoch"]
+                if rows.setdefault(number, row) != row:
+                    violations["C17: the exports differ"].append((kind, number))
+        if not rows:
+            violations["C17: the exports are empty"].append(kind)
     return violations
 
 

@@ -23,6 +23,7 @@ from venire.protocol import entries
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.payloads import ItemizedPayload, hash_items
 from venire.protocol.requests import compute_request_key
+from venire.protocol.verifier import Verifier
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import encrypt_tenants
 
@@ -124,18 +125,15 @@ class Scenario:
 
     def lose_disk(self):
         """Give one replica an old or empty store or key set, if the others are complete."""
-        machine = self.random.choice(self.cluster.list_machines("gateway", "signer"))
+        replicas = [*map(self.cluster.machines.get, self.archives)]
+        replicas += self.cluster.list_machines("signer")
+        machine = self.random.choice(replicas)
         last_round = self.read_latest_tables().signed_round[0]
-        others = [item for item in self.cluster.list_machines(machine.role) if item is not machine]
-        if (
-            machine.store is None
-            or not machine.process.is_alive
-            or not all(
-                self.cluster.read_signed_round(item.name) > last_round - 30
-                and (item.role == "signer" or not self.network.read_history_start(item.name).round)
-                for item in others
-                if item.store is not None
-            )
+        others = [item for item in replicas if item.role == machine.role and item is not machine]
+        if not machine.process.is_alive or not all(
+            self.cluster.read_signed_round(item.name) > last_round - 30
+            and (item.role == "signer" or self.network.read_history_start(item.name).is_replicated)
+            for item in others
         ):
             return
         old_store = self.old_stores.pop(machine.name, None)
@@ -162,7 +160,7 @@ class Scenario:
             self.append_reseal: 0.03,
             self.append_void: 0.05,
             self.change_tenants: 0.01,
-            self.prune_rounds: random.choice((0, 0.02)),
+            self.prune_rounds: random.choice((0, 0.02, 0.04)),
             self.lose_disk: 0.02,
         }
         for step_index in range(int(DURATION_S / STEP_S)):
@@ -184,14 +182,17 @@ class Scenario:
         if not clients.wait_for_service(timeout_s=45):
             yield f"no service: {clients.history[-1]}"
         if not cluster.loop.run_until(
-            lambda: not any(network.read_history_start(name).round for name in self.archives),
+            lambda: all(network.read_history_start(name).is_replicated for name in self.archives),
             timeout_s=30,
         ):
             yield "a backfill did not end"
         cluster.loop.run_for(3)
         clients.read_outcomes(timeout_s=4)
         yield from cluster.loop.errors
-        for name in ("P1", "P2", "linearizability"):
+        verifier = Verifier(cluster.keys.genesis, self.read_latest_tables().epochs.get)
+        for reply in {item.reply for item in clients.history if item.has_outcome()}:
+            verifier.verify_reply(reply, tenant_id=TENANT.tenant_id)
+        for name in ("P2", "linearizability"):
             yield from CHECKERS[name](cluster, clients.history)
         acknowledged_ids = {item.request_id for item in clients.history if item.reply}
         last_reads = {(item.request_id, item.gateway_name): item for item in clients.history}
