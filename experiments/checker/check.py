@@ -237,9 +237,7 @@ def check_request(key, events, record, local_outputs, report):
         for event in candidates
         if event["start"] < acknowledged_time and (not texts or event["sent_text"] in texts)
     ]
-    is_tombstone = (
-        not texts and delete_time < acknowledged_time and summary["first_rules_version"] < 4
-    )
+    is_tombstone = not texts and delete_time < acknowledged_time and summary["is_upgrade"]
     if acknowledged_time < math.inf and not first_candidates and not is_tombstone:
         report(
             "C9 S9",
@@ -396,6 +394,8 @@ def check_history(record, local_outputs):
                     "usage differs from the number of bound IDs",
                     f"{gateway=} {tenant=} usage={count} bound={bound_counts[tenant]}",
                 )
+    if all(reply["version"] < 4 for reply in record["replies"].values()):
+        report("V9", "no outcome has rules version 4", len(record["replies"]))
     for event in FAILURE_EVENTS:
         if summary["log_events"][event]:
             report("C18 C23", f"a process has logged {event!r}", summary["log_events"][event])

@@ -58,6 +58,7 @@ def send_signal(pids, signal_number):
 class Cluster:
     def __init__(self, directory, gateway_count):
         self.directory = directory
+        self.log_offsets = {}  # By name: the length of its log when its store was last replaced.
         self.ledger_gateways = [
             f"gateway-{index}" for index in range(3 if gateway_count > 5 else gateway_count)
         ]
@@ -90,19 +91,14 @@ class Cluster:
         command = ["setpriv", f"--regid={self.group_ids[name]}", "--keep-groups", *program]
         (self.directory / "run" / f"{name}.command").write_text(json.dumps(command))
 
-    async def start(self, *options, rules_version, old_program):
+    async def start(self, *options, old_program):
         """Restart once under one group ID per process, by which the firewall knows its sockets.
 
         `old_program` creates the network and runs the operator's processes. Nodes upgrade first.
         """
-        new_options = ("--rules-version", rules_version)
-        if old_program:
-            await self.run_command("up", *options, "--detach", program=old_program)
-            await self.run_command("down", program=old_program)
-        else:
-            await self.run_command("up", *options, *new_options, "--detach")
-            await self.run_command("down")
-        options = (*options, *new_options)
+        program = old_program or [VENIRE]
+        await self.run_command("up", *options, "--detach", program=program)
+        await self.run_command("down", program=program)
         for name in self.operator_names:
             self.set_program(name, old_program)
         self.first_port = json.loads((self.directory / "settings.json").read_text())["network"][
@@ -122,7 +118,8 @@ class Cluster:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
 
     def is_backfilling(self, name):
-        log, store = self.read_log(name), self.directory / "data" / name / "store"
+        log = self.read_log(name)[self.log_offsets.get(name, 0) :]
+        store = self.directory / "data" / name / "store"
         is_unfinished = log.rfind("started from a checkpoint") > log.rfind(
             "the backfill is complete"
         )
@@ -228,6 +225,10 @@ class FaultInjector:
             await cluster.stop_processes(
                 names, signal.SIGTERM if kind == "terminate" else signal.SIGKILL
             )
+            if kind in ("empty-disk", "old-disk") or (
+                kind == "old-store" and names[0] in self.snapshots
+            ):
+                cluster.log_offsets[names[0]] = len(cluster.read_log(names[0]))
             if kind in ("empty-disk", "old-disk"):
                 await asyncio.sleep(0.5)
                 data_directory = cluster.directory / "data" / names[0]

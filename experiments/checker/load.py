@@ -49,7 +49,9 @@ class Recorder:
     def __init__(self, directory, urls, api_keys, model_ids):
         self.urls, self.api_keys, self.model_ids = urls, api_keys, model_ids
         self.files = {
-            name: (directory / f"{name}.jsonl").open("wb")
+            name: (directory / f"{name}.jsonl").open(
+                "wb", buffering=0 if name in ("faults", "erasures") else -1
+            )
             for name in ("calls", "texts", "replies", "faults", "keys", "erasures", "memory")
         }
         self.digests = set()

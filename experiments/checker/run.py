@@ -234,7 +234,6 @@ async def run_trial(options, directory):
             options.strategy,
             "--model",
             directory / "second.model",
-            rules_version=3 if old_program else options.rules_version,
             old_program=old_program,
         )
         config = json.loads((cluster.directory / "cluster.json").read_text())
@@ -283,7 +282,7 @@ async def run_trial(options, directory):
                 await fetch_json(recorder, index, "/v1/usage", auditor_key)
                 for index in range(options.gateways)
             ],
-            "first_rules_version": 3 if old_program else options.rules_version,
+            "is_upgrade": bool(old_program),
             "log_events": Counter(
                 {
                     event: sum(
@@ -330,7 +329,6 @@ def main():
         ("duration", 120),
         ("rate", 60),
         ("seed", 1),
-        ("rules-version", 4),
         ("checkpoint-interval", 4096),
         ("prune-age", 0),
     ):
