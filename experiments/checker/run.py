@@ -17,11 +17,17 @@ from contextlib import suppress
 from pathlib import Path
 
 import aiohttp
-import check
-from faults import VENIRE, Cluster, FaultInjector, read_process_status, run_venire
-from load import WORDS, Recorder, Workload
 
 import venire
+from experiments.checker import check
+from experiments.checker.faults import (
+    VENIRE,
+    Cluster,
+    FaultInjector,
+    read_process_status,
+    run_venire,
+)
+from experiments.checker.load import WORDS, Recorder, Workload
 
 
 async def fetch_json(recorder, gateway, path, api_key=None):
@@ -193,11 +199,22 @@ async def run_scenario(cluster, recorder, workload, options):
 def copy_package(directory, checkpoint_interval):
     """Make every process import a copy of `venire`, which a change of the checkout leaves as is."""
     package = shutil.copytree(Path(venire.__file__).parent, directory / "package/venire")
-    path = package / "ledger/checkpoints.py"
-    pattern = r"(?m)^(CHECKPOINT_INTERVAL_ROUND_COUNT: Final = )\d+$"
-    source, match_count = re.subn(pattern, rf"\g<1>{checkpoint_interval}", path.read_text())
-    assert match_count == 1, path
-    path.write_text(source)
+    for name, pattern, value in (
+        (
+            "ledger/checkpoints.py",
+            r"(CHECKPOINT_INTERVAL_ROUND_COUNT: Final = )\d+",
+            checkpoint_interval,
+        ),
+        # A pruned export needs a page that starts directly after each checkpoint.
+        (
+            "client/public_log.py",
+            r"(ROUNDS: Final = .*, )MAX_LOG_PAGE_SIZE",
+            math.gcd(checkpoint_interval, 1024),
+        ),
+    ):
+        source, match_count = re.subn(pattern, rf"\g<1>{value}", (package / name).read_text())
+        assert match_count == 1, name
+        (package / name).write_text(source)
     os.environ["PYTHONPATH"] = str(package.parent)
 
 
@@ -344,7 +361,7 @@ def main():
     if not os.environ.get("HISTORY_HAS_NAMESPACE"):
         os.execvpe(
             "unshare",
-            ["unshare", "--net", sys.executable, *sys.argv],
+            ["unshare", "--net", sys.executable, *sys.orig_argv[1:]],
             os.environ | {"HISTORY_HAS_NAMESPACE": "1"},
         )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
