@@ -129,17 +129,22 @@ class PeerSourceConnection(SourceConnection):
         super().__init__(name)
         self.inbox = inbox
         self._revocations = revocations
+        # The archive decodes feed messages only after it has taken over the connection.
+        self._is_accepted = False
 
     def handle_open(self) -> None:
         self._revocations.admit_connection(self)
         self.send_message(OpenFeed())
 
     def send_heartbeat(self, heartbeat: feed.LightHeartbeat) -> None:
-        super().send_heartbeat(heartbeat)
+        if self._is_accepted:
+            self.send_message(heartbeat)
+        self.silent_interval_count += 1
         if self.silent_interval_count > feed.RECONNECT_INTERVAL_COUNT:
             self.abort()
 
     def handle_message(self, message: feed.LedgerMessage) -> None:
+        self._is_accepted = True
         if isinstance(message, feed.LedgerHeartbeat) and not message.supports_lookups:
             logger.error(f"the gateway {OLD_PEER_DETAIL}", extra={"source": self.name})
             raise PeerError(f"{self.name} {OLD_PEER_DETAIL}")
