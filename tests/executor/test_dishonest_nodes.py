@@ -84,6 +84,32 @@ def test_forgery_that_arrives_after_settlement_is_evicted(create_network, is_vot
     assert (network.ledger.counters.eviction_count, list_excluded_nodes(network)) == (1, [node])
 
 
+@pytest.mark.parametrize("order", ["forged", "forged honest", "honest forged"])
+def test_forger_whose_first_batch_never_settles_is_evicted(create_network, order):
+    def forge_votes(node, task):
+        names = order.split() if task.draw else ["honest"]
+        return [behaviors[name](node, task)[0] for name in names]
+
+    def fail_first_settlement(effect):
+        if lost_entries or not (
+            isinstance(effect, AppendEntry) and isinstance(effect.entry, Settle)
+        ):
+            return True
+        lost_entries.append(effect.entry)
+        assert list_excluded_nodes(network) == network.nodes[:1]
+        network.executor.handle_append_failure(effect.entry, now_ms=network.now_ms)
+        return False
+
+    network, lost_entries = create_network(), []
+    behaviors = {"forged": network.forge_reply, "honest": network.compute_reply}
+    network.set_behavior(network.nodes[:1], forge_votes)
+    network.filter_effect = fail_first_settlement
+    apply_load(network, duration_s=6)
+    assert len(lost_entries) == 1
+    assert network.ledger.counters.eviction_count == 1
+    assert list_excluded_nodes(network) == network.nodes[:1]
+
+
 @pytest.mark.parametrize("fill_byte", [b"\x00", b"\xff"], ids=["wrong_point", "malformed"])
 @pytest.mark.parametrize("behavior_name", ["compute_reply", "forge_reply"])
 def test_invalid_signatures_quarantine_without_evicting(create_network, fill_byte, behavior_name):

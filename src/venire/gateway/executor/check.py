@@ -40,6 +40,9 @@ _SKIP_BUDGET: Final = 0.05
 _MAX_PROMISE_MS: Final = 2 * latency.MIN_TTL_MS
 # The dishonest share of the smallest eligible set. Further misses are probably due to load.
 _MAX_UNRELIABLE_SHARE: Final = 1 / 3
+# The quarantine for a vote against a verified quorum, which a settlement extends. Without one, the
+# vote proves nothing, and its signer can only be evicted if it is drawn again.
+_UNSETTLED_QUARANTINE_MS: Final = 2_000
 
 
 @dataclass(slots=True)
@@ -353,7 +356,11 @@ class Check:
             # The quorum is verified, so the others are wrong, and need not wait for an eviction.
             for roots, votes in self._votes.items():
                 if roots != self._claimed_roots:
-                    self.reject_voters(votes, now_ms)
+                    self._detector.record_missing_votes(len(votes))
+                    for node in votes:
+                        self._detector.quarantine_node(
+                            node, now_ms, duration_ms=_UNSETTLED_QUARANTINE_MS
+                        )
             return []
         self._quorum_signers, self._needs_members = None, True
         self._searched.update(self._job_voters)

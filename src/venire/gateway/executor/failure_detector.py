@@ -351,10 +351,12 @@ class FailureDetector:
             self._raise_penalty(record, 1.0, now_ms)
             self._update_state(record)
 
-    def quarantine_node(self, record: NodeRecord, now_ms: float) -> None:
+    def quarantine_node(
+        self, record: NodeRecord, now_ms: float, *, duration_ms: float = _QUARANTINE_MS
+    ) -> None:
         """Also quarantine the member that has replaced `record` in its invite."""
         for target in (record, self._records_by_invite.get(record.connection.invite_key, record)):
-            target.release_time_ms = now_ms + _QUARANTINE_MS
+            target.release_time_ms = max(target.release_time_ms, now_ms + duration_ms)
             self._set_state(target, NodeState.QUARANTINED)
 
     def expire_timeouts(self, cutoff_ms: float) -> None:

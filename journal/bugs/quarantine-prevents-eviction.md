@@ -1,0 +1,19 @@
+# A quarantine without a proof prevented an eviction
+
+**Found by** one failure of `test_every_strategy_is_tolerated_and_sanctioned` on a loaded machine: the equivocating node stayed
+`active`. All three of its wrong signatures belonged to one batch, whose `Certify` the stored log shows as invalid.
+
+**Cause.** A verified quorum quarantines its dissenters for an hour, but only a settlement of the same input root proves their offense.
+This batch's `Certify` was rejected, and its request was repeated in a batch with other input roots. No proof existed, and the node
+was not drawn again. Any batch that ends after a quorum had that effect. Skipped verification made it likely, since the first invalid
+signature of a proven node now ends a batch.
+
+**Fix.** That quarantine lasts 2 s, plus up to 2 s until the next sweep. A settlement extends it to an hour, as before. Otherwise the
+node is drawn again, and its next wrong vote evicts it.
+
+**Rejected.** Committing the same batch again would keep the input roots after a rejection, but not after a forged claim upstream or
+a timeout. Without the early quarantine, forgers would be drawn for another round.
+
+**Cost.** A node that votes wrongly only in draws that never settle is excluded for seconds each time, instead of an hour.
+
+**Test.** `test_forger_whose_first_batch_never_settles_is_evicted` in `tests/executor/test_dishonest_nodes.py`.
