@@ -78,4 +78,4 @@ readers took turns, so each always got the same delay, and one never saw the sho
 ## What remains
 
 - A `DELETE` of an unbound ID always appends a void, and takes 5 s while a gateway is down.
-- An abandoned batch passes its signatures to a repetition with the same requests. If the requests are regrouped, a forger in it is quarantined and not evicted.
+- An abandoned batch passes its signatures to a repetition with the same requests. If the requests are regrouped, its forgers are evicted only after another draw ([bug](bugs/quarantine-prevents-eviction.md)).

@@ -11,6 +11,9 @@ signature of a proven node now ends a batch.
 **Fix.** That quarantine lasts 2 s, plus up to 2 s until the next sweep. A settlement extends it to an hour, as before. Otherwise the
 node is drawn again, and its next wrong vote evicts it.
 
+An abandoned batch also passes its signatures to a repetition with the same requests. That alone left the test failing, because
+repeated requests are usually regrouped.
+
 **Rejected.** Committing the same batch again would keep the input roots after a rejection, but not after a forged claim upstream or
 a timeout. Without the early quarantine, forgers would be drawn for another round.
 

@@ -96,6 +96,7 @@ def test_forger_whose_first_batch_never_settles_is_evicted(create_network, order
         ):
             return True
         lost_entries.append(effect.entry)
+        network.submit("joins the repeated request, which changes the input roots")
         assert list_excluded_nodes(network) == network.nodes[:1]
         network.executor.handle_append_failure(effect.entry, now_ms=network.now_ms)
         return False
