@@ -20,3 +20,9 @@ a timeout. Without the early quarantine, forgers would be drawn for another roun
 **Cost.** A node that votes wrongly only in draws that never settle is excluded for seconds each time, instead of an hour.
 
 **Test.** `test_forger_whose_first_batch_never_settles_is_evicted` in `tests/executor/test_dishonest_nodes.py`.
+
+**Result.** The real test passed 19 of 19 runs, 15 of them as five copies on four cores. Twelve runs had a rejected `Certify`. In four,
+a forger was evicted 3.4 to 6.4 s after it turned, which matches a second draw. All other evictions took at most 1.8 s.
+
+**Open.** A proof is appended once. If that append fails, or its settlement certified nothing, the forger is quarantined for an hour
+and not evicted.
