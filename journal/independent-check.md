@@ -31,6 +31,7 @@ Runs with 40 nodes had 8 cores, and those with 15 had 2. The checkpoint interval
 | 535e5697 | 15 | 256 | Pruning, for 13 minutes | 64,689 | 313 | None |
 | 5102d3ee | 40 | **4,096** | `acknowledge-only-waves` | 77,393 | 59 | None |
 | 67c60a58 | 15 | 128 | Upgrade from 0.4.0 | 7,462 | 30 | None |
+| 3a0052d1 | 15 | 128 | | 3,458 | 24 | None |
 
 Three further runs were void through errors of the checker: its final reads got 429, it took a restored archive for a backfilling one, and it
 started under version 3. The missing export was its error too: a page of an export must start directly after a checkpoint.
