@@ -10,6 +10,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [Design review](design-review.md)
 - [Where the documents contradicted each other or the brief](contradictions.md)
 - [The baseline](baseline.md)
+- [The figures of release 0.3.0](figures-0.3.0.md)
 - [The textbook design, and fixed against adaptive quorums](textbook-design.md)
 
 ## Protocol
@@ -28,6 +29,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 
 - [Using the whole pool](whole-pool.md)
 - [The window on busy hosts](window.md)
+- [Sharing a pool with a backlog](shared-pool.md)
 - [Recovery at the peak](recovery.md)
 - [What a node promises](node-backlog.md)
 - [One scheduler, and shared failure reports](scheduler.md)
@@ -48,6 +50,8 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [Making rules version 4 the default, and deleting what it replaces](default-rules.md)
 - [The set of bound keys](key-set.md)
 - [Checkpoints](checkpoints.md)
+- [Pruning whole rounds](pruning.md)
+- [The operator's CPU time under rules version 4](operator-cost.md)
 - [Payloads leave RocksDB](payload-files.md)
 - [Backups, audits, exports and erasure that cost what is new](incremental-history.md)
 - [Repeated work in the replicas and the log](ledger-loop.md)
@@ -85,6 +89,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [One segment in memory](segment-residency.md)
 - [Training the clause model](model.md)
 - [Pretrained transformers in integers](transformers.md)
+- [An encoder's task on a full node](encoder-steps.md)
 - [RoBERTa, XLM-R, MPNet and arithmetic version 2](model-families.md)
 - [Pairs, windows and spans](model-inputs-and-outputs.md)
 - [The estimate of `venire plan --model`](sizing.md)
@@ -110,6 +115,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 
 - [The deterministic simulator](simulator.md)
 - [Checking the promises from outside](fault-tests.md)
+- [The independent check of rules version 4](independent-check.md)
 - [Fault scenarios in lanes](ci-lanes.md)
 - [Making the test suite pass every time](test-reliability.md)
 - [The load generator](load-generator.md)

@@ -1,7 +1,7 @@
 # Site tests of version 1
 
 One run each, on virtual 8-core machines, at commits from 7012317 to 8325016 unless another is named.
-[The manual](../docs/performance-distributed.md#site-failures-and-upgrades) has the current fault tests.
+[The manual](figures-0.3.0.md#site-failures-and-upgrades) has the current fault tests.
 
 ## Distant volunteers
 
