@@ -268,3 +268,19 @@ def test_flood_of_deletions_costs_a_waiting_request_a_retry_and_not_its_id(
     assert not cluster.gateways[cluster.machines[holder].process].driver.requests
     assert clients.wait_for_service(timeout_s=2)  # The blocked tasks have made nodes suspect.
     assert call_gateway(clients, cluster.machines[holder], "id", "text").reply.status == "certified"
+
+
+def test_completed_deletion_spares_a_submission_after_a_switch_to_a_lagging_source(
+    network, monkeypatch
+):
+    cluster, _ = network
+    lease = cluster.gateways[cluster.machines["gateway-2"].process].store.lease
+    earlier_position = lease.applied_position
+    assert delete_requests(cluster, ["id"]) == {UnknownRequestError: 1}
+    with monkeypatch.context() as context:
+        # The frontends have not yet learned that the lease has ended.
+        context.setattr(lease, "applied_position", earlier_position)
+        context.setattr(lease, "handle_round", lambda *_, **__: None)
+        call = start_call(cluster, ["id"], gateway="gateway-2")
+        cluster.loop.run_for(0.01)
+    assert count_statuses(cluster, call) == {"certified": 1}

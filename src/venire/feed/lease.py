@@ -42,6 +42,7 @@ class Lease:
         self.end_ms = -math.inf
         self.applied_round = 0
         self.applied_position = 0
+        self.max_position = 0  # Unlike `applied_position`, it never falls.
         self._is_listed = False
         self._policy: Policy | None = None
         self._retired_end_ms = -math.inf
@@ -82,6 +83,7 @@ class Lease:
             self.end_ms = -math.inf
             self._renewals = deque(maxlen=self._renewals.maxlen)  # Also omits a read in flight.
         self.applied_round, self.applied_position = header.round, header.log_position
+        self.max_position = max(self.max_position, header.log_position)
         self._is_listed = is_listed
         self._apply_renewals()
 

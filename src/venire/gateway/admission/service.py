@@ -68,9 +68,7 @@ class RequestService:
 
     def handle_call(self, caller: Caller, call: Submit | Read | Cancel) -> None:
         if isinstance(call, Submit):
-            self._add_group(
-                Group(caller, call, admitted_position=self._store.lease.applied_position)
-            )
+            self._add_group(Group(caller, call, admitted_position=self._store.lease.max_position))
         elif isinstance(call, Cancel):
             self._cancel_call(caller, call)
         elif group := self._groups.get((caller, call.call_id)):
