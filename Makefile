@@ -31,7 +31,7 @@ test: install
 	$(BIN)/lint-imports
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder --durations 10
 
-# A scenario needs the CPU to meet its requests' deadlines, so it has 16 cores to itself.
+# A scenario needs the CPU to meet its requests' deadlines, so it has 8 to 16 cores to itself.
 chaos: install
 	$(BIN)/pytest --numprocesses $(CHAOS_WORKERS) --dist worksteal tests/faults --ignore tests/faults/test_scenarios.py --durations 10
 	$(BIN)/pytest tests/faults/test_scenarios.py

@@ -35,6 +35,23 @@ threads, so the cause is a guess: a pinned core shares its physical one.
 The aim of 30 minutes is missed on that machine: installation and linters take 1, the tests 9, the other fault tests 5.5 and the scenarios 22. No window's latencies have been
 compared with a serial run on an idle machine. Three lanes are untried.
 
+## Lanes by the cores' speed
+
+On 32 Zen 5 cores, four lanes ran the 24 scenarios in 13.7 minutes (867704e). Two failed for [a cause](bugs/sleep-fails-under-libfaketime.md) that has nothing to do with the lanes. The longest delay
+of `single-failure` was 0.81 s of the allowed 1.5. The latencies are near those of two lanes on the Ice Lake, and far from its four:
+
+| p50 and p99, s; one run | Four lanes on Zen 5 |
+| --- | --- |
+| `single-failure` | 0.12, 0.35 |
+| `random-faults` | 0.11, 0.36 |
+| `partitions` | 0.12, 5.45 |
+| `rolling-outages` | 0.11, 0.48 |
+| `mass-failure` | 0.10, 0.92 |
+| `mass-withholding` | 0.10, 1.14 |
+| `gateway-steps` | 0.12, 0.30 |
+
+A fixed size is thus either slow on one CPU or unsafe on the other. The test now times a Python loop on all cores for 2 s, and gives each lane 85% of the speed of 8 Zen 5 cores, within 8 to 16 cores.
+
 ## With the archive's process
 
 `single-failure` failed once with nothing else on its 30 cores: two delays were 2.02 and 1.51 s, of an allowed 1.5. For 32 s every request was slow, and even the probes of idle processes took

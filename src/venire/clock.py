@@ -1,5 +1,6 @@
 """The monotonic clock in milliseconds, estimates of other clocks, and the lag of log time."""
 
+import select
 import time
 from typing import Final
 
@@ -47,3 +48,8 @@ class RemoteClock:
 
     def estimate_time_ms(self) -> float:
         return read_clock_ms() + self._offset_ms
+
+
+def block_thread(duration_s: float) -> None:
+    """Like `time.sleep`, which fails with EINVAL under the libfaketime of `venire chaos`."""
+    select.select((), (), (), duration_s)

@@ -1,6 +1,5 @@
 import asyncio
 import itertools
-import time
 
 from tests.support.waiting import wait_until_async
 from venire.gateway.frontend import polling
@@ -10,7 +9,7 @@ from venire.runtime import cancel_tasks
 async def test_loop_blocks_only_while_it_is_idle_and_the_rate_is_high(monkeypatch):
     delays_s, submission_counts = [], itertools.repeat(0)
     monkeypatch.setattr(polling, "_RATE_INTERVAL_S", 0.01)
-    monkeypatch.setattr(time, "sleep", delays_s.append)
+    monkeypatch.setattr("venire.gateway.frontend.polling.block_thread", delays_s.append)
     task = asyncio.create_task(polling.poll_under_load(lambda: next(submission_counts)))
     await asyncio.sleep(0.05)
     assert delays_s == []

@@ -19,6 +19,10 @@ def test_cores_are_divided_into_disjoint_lanes(core_count, max_lane_count, expec
     assert [core for lane in lanes for core in lane] == list(range(core_count))
 
 
+def test_faster_cores_give_more_lanes():
+    assert list(map(len, divide_cores(list(range(32)), lane_core_count=10))) == [10] * 3
+
+
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
 def test_child_processes_of_concurrent_jobs_share_no_core():
     def read_child_cores():

@@ -1,13 +1,33 @@
 """Runs jobs side by side, each pinned to lanes of cores that no other job uses meanwhile."""
 
+import math
 import os
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Lock
 
-# Lanes of 8 cores failed two scenarios on a slower machine: journal/ci-lanes.md.
-LANE_CORE_COUNT = 16
+# Lanes of 8 cores suffice on Zen 5, but failed two scenarios on a slower CPU: journal/ci-lanes.md.
+MIN_LANE_CORE_COUNT, MAX_LANE_CORE_COUNT = 8, 16
+# 85% of what `measure_sort_rate` gives for 8 busy Zen 5 cores together.
+LANE_SORTS_PER_SECOND = 19_000
+
+
+def measure_sort_rate(duration_s):
+    end_time_s, sort_count = time.monotonic() + duration_s, 0
+    while time.monotonic() < end_time_s:
+        sorted(map(str, range(2000)))
+        sort_count += 1
+    return sort_count / duration_s
+
+
+def measure_lane_core_count(core_count):
+    """Return the cores that a scenario needs, from their speed while all of them are busy."""
+    with ProcessPoolExecutor(core_count) as executor:
+        rate = sum(executor.map(measure_sort_rate, [2.0] * core_count)) / core_count
+    needed_count = math.ceil(LANE_SORTS_PER_SECOND / rate)
+    return min(max(needed_count, MIN_LANE_CORE_COUNT), MAX_LANE_CORE_COUNT)
 
 
 def list_cores():
@@ -20,9 +40,9 @@ def list_cores():
     return sorted(sorted(os.sched_getaffinity(0)), key=read_siblings)
 
 
-def divide_cores(cores, max_lane_count=None):
-    """Return lanes of at least `LANE_CORE_COUNT` cores, or one lane if there are fewer cores."""
-    lane_count = max(min(len(cores) // LANE_CORE_COUNT, max_lane_count or len(cores)), 1)
+def divide_cores(cores, max_lane_count=None, *, lane_core_count=MAX_LANE_CORE_COUNT):
+    """Return lanes of at least `lane_core_count` cores, or one lane if there are fewer cores."""
+    lane_count = max(min(len(cores) // lane_core_count, max_lane_count or len(cores)), 1)
     size = len(cores) // lane_count
     return [cores[index * size : (index + 1) * size] for index in range(lane_count)]
 

@@ -9,7 +9,7 @@ from functools import cache, partial
 import pytest
 
 from tests.chaos.commands import run_chaos
-from tests.faults.lanes import LanePool, divide_cores, list_cores
+from tests.faults.lanes import LanePool, divide_cores, list_cores, measure_lane_core_count
 from venire.cluster.bench.results import iterate_results
 from venire.cluster.chaos.crashing_gateway import STEPS
 from venire.cluster.chaos.expectations import Observations, check_delay
@@ -48,7 +48,8 @@ def run_scenario(request, tmp_path_factory):
         return json.loads(output), directory / name
 
     find_or_install_etcd()
-    lanes = divide_cores(list_cores(), int(os.environ.get("CHAOS_LANES", 0)))
+    cores, max_lane_count = list_cores(), int(os.environ.get("CHAOS_LANES", 0))
+    lanes = divide_cores(cores, max_lane_count, lane_core_count=measure_lane_core_count(len(cores)))
     with closing(LanePool(lanes)) as pool:
         for item in request.session.items:
             if item.function is test_scenario_violates_no_promise:

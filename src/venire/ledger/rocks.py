@@ -34,6 +34,7 @@ from rocksdict import (
     WriteBatch,
 )
 
+from venire.clock import block_thread
 from venire.files import create_directory, sync_directory, write_file_atomically
 from venire.ledger import continuity, payload_table
 from venire.ledger.payload_table import KeyRange, PayloadTable
@@ -510,7 +511,7 @@ class RocksStore:
             for family in self._families.values()
             for name in ("compaction-pending", "num-running-compactions")
         ):
-            time.sleep(_COMPACTION_TIMEOUT_S / 100)
+            block_thread(_COMPACTION_TIMEOUT_S / 100)
 
     def _read_new_info_log(self) -> bytes:
         inode, offset = self._info_log_location

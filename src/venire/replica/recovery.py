@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Final, NoReturn
 
+from venire.clock import block_thread
 from venire.errors import VenireError
 from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
@@ -139,5 +140,5 @@ def restart_process() -> NoReturn:
     with suppress(ChildProcessError):
         while time.monotonic() < deadline_s:
             os.waitpid(-1, os.WNOHANG)
-            time.sleep(0.01)
+            block_thread(0.01)
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])

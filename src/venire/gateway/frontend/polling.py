@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from typing import Final
 
+from venire.clock import block_thread
 from venire.runtime import sleep_aligned
 
 # The most by which a request, and then its response, is delayed.
@@ -36,6 +37,6 @@ async def poll_under_load(get_submission_count: Callable[[], int]) -> None:
             if idle_count == 2:
                 idle_count = 0
                 # A gateway's frontends wake together, so their calls share its main loop's wakeup.
-                time.sleep(-time.time() % POLL_INTERVAL_S)
+                block_thread(-time.time() % POLL_INTERVAL_S)
         rate = (get_submission_count() - start_count) / (time.monotonic() - start_s)
         is_loaded = rate >= MIN_SUBMISSION_RATE
