@@ -148,3 +148,14 @@ The guess that the parent's 78 MB were the window's records was wrong, and the t
 their gain there was not measured. Each worker held 28 MB of imported modules, which the forks now share.
 
 On 8 cores, the plain replay of 500,000 then took 322 MB instead of 420, at 22,195 a second, and its resumption on the old path 342 MB instead of 436.
+
+## A deal on 4,000 nodes
+
+One run of b721bb1 with 400,000 clauses, not a million, under the standard fault mix. The machine had 32 cores with only AVX2, of which its host took 5.
+
+| | |
+| --- | --- |
+| The job, with both kills | 550 s, or 88% of the 49,700 a minute that the probe got. A quiet host of that kind certifies 60,000. |
+| The client's memory | 356 MB |
+| 6,000 interactive requests a minute beside it | All certified; p50 522 and **p99 1,125 ms**, against an aim of 500 |
+| Billing; outputs | Each request once; all 400,000 recomputed and right |

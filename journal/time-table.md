@@ -238,3 +238,86 @@ The questions: which process limits a small pool at 1,500,000 a minute, and the 
 
 After the savings per task and per round: which rate holds a p99 of 1 s for 5 minutes, against 718f967 on the same machines? Do MiniLM and BERT-base reach 40% of their limits? And how soon do answers
 resume after a mass failure, when the exiting processes do not share the operator's cores?
+
+### Before the savings
+
+Commit 8de3c08 with rules version 4, on Zen 5 with 7 to 17 cores stolen. One run each.
+
+| Job | Result |
+| --- | --- |
+| 600,000 a minute for 30 s, 20 gateways | All certified; p50 497 and p99 1,014 ms; 19.5% of the limit; 41.5 tasks per committee; 10.5 CPU ms per answer |
+| The same with 14 gateways | p50 488 and p99 1,097 ms. The queue fell from 154 to 131 ms, and the other stages rose. |
+| A small pool at span 6, 1,480,000 a minute for 25 s | All certified, p99 1.9 s. A draw and a settlement took 220 ms each, because the signers shared 4 cores with the log. |
+| 1,500,000 with the signers on machines of their own | All certified, p99 15 s. The host took 34% of one archive's machine, that archive fell behind, and its light gateways stayed with it for seconds. Afterward the p99 was 0.7 s. |
+| BERT-base, 6,000 and 8,500 a minute | 29% of the limit at a p99 of 5.4 s; saturated at 38%, with 44.7 tasks per committee |
+
+A light gateway's main loop took 0.41 cores for 500 requests a second, and 45% of its samples were inside the event loop itself: small messages and their wakeups. A signer's loop took 0.65 to 0.93 cores at 1,500,000.
+
+### The first savings made saturation worse
+
+| Version, on Zen 4 with 23 to 35 cores stolen | Offered a minute | Certified | Tasks per committee | Honest running members excluded |
+| --- | --- | --- | --- | --- |
+| 24fe746, which excludes a member for a late promise | 450,000; 600,000 | 100%; 100% | 50.6; 50.2 | 614; 664 |
+| 48c3301, which under congestion does so only after a second one | 520,000 | 100% | 44.2 | 202 |
+| That without any balancing | 520,000 | 92.5% | 50.9 | 158 |
+
+One run each, and the generators, which shared machines with nodes, lagged in all of them. I had guessed that balancing only adds work on equal machines. Hosts that take a third of a machine make them unequal, and without
+it the skips doubled. MiniLM on 24fe746 reached 35% of its limit at a p99 of 2.7 s, and 41% at 6.5 s with its node machines 3% idle.
+
+### Against 0.4.0
+
+Commit f03e468 alternated with 718f967 on 36 other Zen 4 machines, with 20 light gateways and the generators apart. Each phase lasted 20 s, and the dishonest nodes turned in the first. No answer was wrong.
+
+| | 718f967 | f03e468 |
+| --- | --- | --- |
+| 350,000 a minute: certified, % | 92.8, 87.7 †, 88.4 † | 100, 100, 100 |
+| p50; p99, ms | 1,131, 1,001, 1,449; rejected | 595, 1,115, 835; 1,987, 3,166, 3,439 |
+| Cores stolen | 39, 32, 39 | 29, 42, 38 |
+| 600,000 a minute: certified, % | 76.4, 65.3 †, 65.8 | 100, 81.4 †, 90.3 † |
+| The nodes' CPU ms per answer | 12.1, 13.0, 12.4 | 11.5, 12.5, 12.6 |
+| Idle cores | 78, 83, 85 | 55, 54, 46 |
+| Cores stolen | 32, 36, 33 | 22, 35, 32 |
+
+† The generator lagged, which the report marks as invalid.
+
+The gain is from using idle cores, and hardly from cheaper answers. The best run had the least stolen time. Its table, at 600,000 a minute:
+
+| | |
+| --- | --- |
+| The limit, at 8.31 ms per answer on 234 usable cores | 1,724,000 a minute; **36%** of it was reached |
+| A request, p50 and p99 | 1,225 and 3,585 ms |
+| Queue; execute; draw, ms for half / 90% / 99% of the batches | 138 / 416 / 1,390; 273 / 524 / 1,017; 81 / 170 / 362 |
+| Check: half of the votes; 90%; the last one needed | 107 / 215 / 396; 211 / 396 / 660; 427 / 804 / 1,264 |
+| Verify; settle | 0 / 5 / 56; 111 / 219 / 404 |
+| CPU ms per answer: nodes; operator | 11.5; 3.1 |
+| Tasks per committee, with 2 workers | 42.5 |
+
+| % of the machines' time | Computing | Kernel | Disk | Stolen | Waiting |
+| --- | --- | --- | --- | --- | --- |
+| A light gateway and nodes | 60 | 15 | 0 | 10 | 15, for tasks |
+| Nodes | 72 | 12 | 0 | 4 | 13, for tasks |
+| A log member and a signer | 36 | 15 | 1 | 9 | 39, for entries |
+| A ledger gateway | 26 | 15 | 0 | 12 | 47, for rounds |
+
+**Why the last were last.** Half of a check is the wait after 90% of the votes. Four node machines lost 25 to 54% of their time to their hosts and were 6 to 8% idle. The worst two cast 149 and 201 votes a node against
+about 265, so balancing moved some of their work, but each still ran a gateway. In the slowest tenth of the batches, 52% got their last vote from an extension.
+
+**What stands in the way.** The node machines are now full, so only cheaper answers raise the rate: 14.6 CPU ms against 8.3 caps it at 57% of the limit, and the idle time of the operator's 48 cores takes another part.
+Of the 6.3 ms, the operator has 3.1, the 8.5 extra tasks about 2.3, and a task's own overhead the rest. A p99 of 1 s needs hosts that take far less than these: at 21% of the limit it was still 2 s.
+
+### A collapse of the small pool
+
+Commit ee30d70 on Zen 4 with 19 to 23 cores stolen: 105 nodes at span 6, 16 light gateways, and bulk calls of 250. One run.
+
+| Offered a minute | Certified | Queue; draw; check; settle, p50 ms | Node machines idle | The three archives' loops, cores |
+| --- | --- | --- | --- | --- |
+| 1,100,000 | 94.6%; the rest timed out | 88; 119; 1,077; 134 | 12% | 2.07 |
+| 1,500,000, directly afterward | **2.3%** | 6,088; 1,920; 1,115; 3,151 | 60% | **2.99** |
+
+The nodes were the limit at first. Once a backlog stood, every archive's loop filled, the gateways became unready, and the nodes idled. No answer was wrong. My guess is that items which wait are bound, read and refused one by one
+at the archives, which costs more than certifying them. So the ceiling after the merged writes is not measured, and this overload needs a fix first.
+
+### One machine
+
+[The manual](../docs/performance.md#steady-load) has three alternations of 70e4dd3 on 32 cores with only AVX2. 718f967 certified all of 40,000 a minute, and 66 to 82% of 60,000. At 60,000, an answer now costs 27 CPU ms against 33 to 36, of which
+the nodes have 21 against 25 to 28. At 30,000 and 40,000 the operator's cost is no lower: 13.8 to 14.0 ms against 13.5 to 14.3, and 10.9 to 11.2 against 10.6 to 10.7.
