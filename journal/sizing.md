@@ -20,7 +20,7 @@ The coefficients were chosen by hand from these phases of 12 s, with the shipped
 | 6; 39,805 | 28.8 | 38.7 | 2.51 | 1.89 | 0.73 | 11.9 | 9.4 |
 
 The fit is within 8% of each cell. A batch costs the operator 114 ms, a task 0.3 ms and a request 1 ms. Batches come at the scheduler's pace of 29 a second, until its limit on
-a batch's work takes over. The constants of the disk reproduce the 546 and 233 bytes per answer of [an earlier measurement](../docs/storage.md#size-and-limits).
+a batch's work takes over. The constants of the disk reproduce the 546 and 233 bytes per answer of [an earlier measurement](../docs/storage.md#disk-space).
 
 ## The check
 

@@ -317,6 +317,11 @@ Commit ee30d70 on Zen 4 with 19 to 23 cores stolen: 105 nodes at span 6, 16 ligh
 The nodes were the limit at first. Once a backlog stood, every archive's loop filled, the gateways became unready, and the nodes idled. No answer was wrong. My guess is that items which wait are bound, read and refused one by one
 at the archives, which costs more than certifying them. So the ceiling after the merged writes is not measured, and this overload needs a fix first.
 
+A second run offered 1,500,000 for 55 s from the start, and did not collapse: 86.6% were certified, at a p50 of 12 s, 13% were rejected, and 1,877 requests were refused. Its certificates were not checked. An archive's profile of 6 s had
+23% in applying rounds, 14% in following them and 12% in the feeds. It also had 8% in `Takeover.adopt_requests`, although no gateway had been stopped, so the ledger gateways seem to adopt the backlog of live ones. That is the first lead.
+
+MiniLM on that commit and those machines certified all of 34,000 a minute for 45 s: 38% of its limit, at a p99 of 4.2 s, with 43.7 tasks per committee.
+
 ### One machine
 
 [The manual](../docs/performance.md#steady-load) has three alternations of 70e4dd3 on 32 cores with only AVX2. 718f967 certified all of 40,000 a minute, and 66 to 82% of 60,000. At 60,000, an answer now costs 27 CPU ms against 33 to 36, of which
