@@ -72,9 +72,12 @@ def run_workers() -> None:
     run_worker: WorkerMain = pickle.loads(data)
 
     def handle_child_signal(*arguments: object) -> None:
+        # A nested call would otherwise kill the process that this one has reaped.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
         pid, status = os.waitpid(-1, os.WNOHANG)
         if pid:
             _end_processes(pids - {pid}, os.waitstatus_to_exitcode(status))
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
 
     signal.signal(signal.SIGCHLD, handle_child_signal)
     gc.freeze()
