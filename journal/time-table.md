@@ -326,3 +326,8 @@ MiniLM on that commit and those machines certified all of 34,000 a minute for 45
 
 [The manual](../docs/performance.md#steady-load) has three alternations of 70e4dd3 on 32 cores with only AVX2. 718f967 certified all of 40,000 a minute, and 66 to 82% of 60,000. At 60,000, an answer now costs 27 CPU ms against 33 to 36, of which
 the nodes have 21 against 25 to 28. At 30,000 and 40,000 the operator's cost is no lower: 13.8 to 14.0 ms against 13.5 to 14.3, and 10.9 to 11.2 against 10.6 to 10.7.
+
+## The release's runs
+
+The questions, which one machine cannot answer: which rate holds a p99 of 1 s for 5 minutes on 256 cores, and what makes its slow seconds? Does the emulated pool hold for 5 minutes at 48 executions?
+Do the three sites keep a p99 of 1 s on 400 Mbit/s? Does the small pool survive its overload, and where is its ceiling? Which share do MiniLM and BERT-base reach? And do the promises hold through power cuts, a lost site and an empty disk?
