@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tests.simulation.checks import list_reachable_objects
 from tests.support.fakes import FAKE_MANIFEST
 from venire.gateway.executor.effects import AppendEntry, BatchReport, SendTask
-from venire.protocol.entries import Settle
+from venire.protocol.entries import Evict, Settle
 from venire.protocol.messages import Claim, Decline, Vote
 from venire.protocol.policy import ModelSettings
 
@@ -109,6 +109,44 @@ def test_forger_whose_first_batch_never_settles_is_evicted(create_network, order
     assert len(lost_entries) == 1
     assert network.ledger.counters.eviction_count == 1
     assert list_excluded_nodes(network) == network.nodes[:1]
+
+
+def fail_eviction_appends(network, is_failing):
+    """Return the list of the entries that have not reached the log."""
+
+    def filter_effect(effect):
+        entry = getattr(effect, "entry", None)
+        if not (isinstance(entry, Evict) and is_failing(entry)):
+            return True
+        lost_entries.append(entry)
+        network.executor.handle_append_failure(entry, now_ms=network.now_ms)
+        return False
+
+    network.filter_effect, lost_entries = filter_effect, []
+    network.set_behavior(network.nodes[:1], network.forge_reply)
+    apply_load(network, duration_s=1)
+    assert list_excluded_nodes(network) == network.nodes[:1]
+    return lost_entries
+
+
+def test_eviction_is_appended_again_after_a_failure(create_network):
+    network, failures = create_network(), [True, True]
+    lost_entries = fail_eviction_appends(network, lambda _: failures and failures.pop())
+    network.run_for(8_000)
+    assert (len(lost_entries), network.ledger.counters.eviction_count) == (2, 1)
+
+
+def test_forger_is_drawn_again_if_its_settlement_cannot_be_proven(create_network):
+    def is_first_settlement(entry):
+        positions.append(entry.settle_position)
+        return entry.settle_position == positions[0]
+
+    network, positions = create_network(), []
+    lost_entries = fail_eviction_appends(network, is_first_settlement)
+    network.run_for(68_000)
+    assert (len(lost_entries), network.ledger.counters.eviction_count) == (7, 0)
+    apply_load(network, duration_s=2)
+    assert network.ledger.counters.eviction_count == 1
 
 
 @pytest.mark.parametrize("fill_byte", [b"\x00", b"\xff"], ids=["wrong_point", "malformed"])

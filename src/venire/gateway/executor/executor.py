@@ -22,15 +22,14 @@ from venire.gateway.executor.effects import (
     AppendEntry,
     BindRequests,
     Effect,
-    RunJob,
     SendPings,
 )
+from venire.gateway.executor.evictions import Evictions
 from venire.gateway.executor.failure_detector import FailureDetector
 from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_ttl_ms
 from venire.gateway.executor.optimism import OptimisticMode
 from venire.gateway.executor.pings import PING_INTERVAL_MS, Pinger
 from venire.gateway.executor.scheduler import Scheduler
-from venire.gateway.executor.signatures import find_valid_eviction
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.executor.workers import WorkerPool
 from venire.protocol.entries import Commit, Entry, Evict, LoggedEntry, Settle
@@ -39,16 +38,11 @@ from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.messages import Acknowledgement, TaskReply
 
-# The ID of a job that belongs to no batch.
-_EVICTION_JOB_ID: Final = 0
 _MAX_ABANDONED_COUNT: Final = 64  # Of batches, and of the executions of each.
 # The low bits of a task or job ID count within its batch.
 _BATCH_ID_SHIFT: Final = 16
 # The period of readmissions, pings and batch timeouts, and the first pause after a failed batch.
 MAINTENANCE_INTERVAL_MS: Final = 100
-# For the whole network, since every signer checks every proof. An offender is quarantined at once,
-# so a fifth of the pool turning dishonest need not queue its pairings before settlements.
-_EVICTION_INTERVAL_MS: Final = 7
 
 
 class RoundSummary(NamedTuple):
@@ -85,17 +79,17 @@ class Executor:
         self._announcements: dict[Batch, BatchAnnouncement] = {}  # Of the running batches.
         self._log_time_ms = 0
         self._round_time_ms = now_ms  # When the latest round arrived.
-        self._evictions: dict[bytes, list[Evict]] = {}  # Unverified, by public key.
+        self._evictions = Evictions(self.detector, identity.network_id)
         # By input root, the oldest first. A voter that one of them has quarantined is not asked
         # again, so only its earlier signature can evict it.
         self._abandoned_executions: dict[bytes, list[SignedExecution]] = {}
         self._retry_delay_ms = MAINTENANCE_INTERVAL_MS
         self._timer_time_ms = self._progress_time_ms = self._sweep_time_ms = now_ms
-        self._maintenance_time_ms = self._eviction_time_ms = self._retry_time_ms = now_ms
+        self._maintenance_time_ms = self._retry_time_ms = now_ms
 
     def is_busy(self) -> bool:
         """Return whether `handle_timer` is needed more often than MAINTENANCE_INTERVAL_MS."""
-        return bool(self.scheduler.requests or self._timed_batches or self._evictions)
+        return bool(self.scheduler.requests or self._timed_batches or self._evictions.unverified)
 
     def is_stalled(self, *, now_ms: float) -> bool:
         """Return whether batches have run for far longer than usual without any settlement."""
@@ -170,7 +164,9 @@ class Executor:
         return [AppendEntry(result)] if isinstance(result, Evict) else []
 
     def handle_append_failure(self, entry: Entry, *, now_ms: float) -> None:
-        if batch := self._find_batch(entry):
+        if isinstance(entry, Evict):
+            self._evictions.handle_append_failure(entry, now_ms)
+        elif batch := self._find_batch(entry):
             self._abandon_batch(batch, now_ms)
 
     def handle_round(self, summary: RoundSummary, *, now_ms: float) -> list[Effect]:
@@ -188,9 +184,7 @@ class Executor:
             if batch := self._find_batch(logged.entry):
                 effects += self._handle_batch_entry(batch, logged, summary, now_ms)
             elif logged.is_valid and isinstance(logged.entry, Evict):
-                public_key = logged.entry.public_key
-                self.detector.quarantine_node(self.detector.get_record(public_key), now_ms)
-                self._evictions.pop(public_key, None)
+                self._evictions.handle_eviction(logged.entry.public_key, now_ms)
         return effects + self.start_batches(now_ms=now_ms)
 
     def handle_timer(self, *, now_ms: float) -> list[Effect]:
@@ -221,12 +215,8 @@ class Executor:
             self.detector.expire_records(now_ms)
             self.detector.loads.update_speeds(now_ms)
             self._peer_batches.expire_announcements(now_ms)
-        if self._evictions and now_ms >= self._eviction_time_ms:
-            interval_ms = _EVICTION_INTERVAL_MS * len(self._epoch.policy.gateways)
-            self._eviction_time_ms = now_ms + interval_ms
-            proofs = self._evictions.pop(next(iter(self._evictions)))
-            arguments = (proofs, self._identity.network_id)
-            effects.append(RunJob(_EVICTION_JOB_ID, find_valid_eviction, arguments))
+        gateway_count = len(self._epoch.policy.gateways)
+        effects += self._evictions.collect_effects(gateway_count=gateway_count, now_ms=now_ms)
         return effects + self.start_batches(now_ms=now_ms)
 
     def start_batches(self, *, now_ms: float) -> list[Effect]:
@@ -343,8 +333,7 @@ class Executor:
 
     def _collect_evictions(self, batch: Batch, now_ms: float) -> None:
         for proof in batch.collect_evictions():
-            self.detector.quarantine_node(self.detector.get_record(proof.public_key), now_ms)
-            self._evictions.setdefault(proof.public_key, []).append(proof)
+            self._evictions.add_proof(proof, now_ms)
 
     def _expire_batches(self, *, cutoff_ms: float, now_ms: float) -> None:
         if not self._has_work(now_ms):

@@ -359,6 +359,9 @@ class FailureDetector:
             target.release_time_ms = max(target.release_time_ms, now_ms + duration_ms)
             self._set_state(target, NodeState.QUARANTINED)
 
+    def end_quarantine(self, record: NodeRecord, now_ms: float) -> None:
+        record.release_time_ms = min(record.release_time_ms, now_ms)
+
     def expire_timeouts(self, cutoff_ms: float) -> None:
         """Every message that arrived before `cutoff_ms` has been recorded."""
         for record, timeout in list(self._pending_timeouts.items()):
