@@ -78,7 +78,6 @@ def test_operator_entries_apply_once_and_prune_answers(cluster):
     assert_problem(submit_entry(sign_policy(policy, **keys | {"operator_secret": bytes(32)})), 403)
     skipping_change = sign_policy(replace(policy, sequence=2), **keys)
     assert_problem(submit_entry(skipping_change), 409, "expected 1")
-    wait_until(lambda: submit_entry(sign_policy(policy, **keys)).status != 503)  # For the usage.
     for entry in [sign_policy(policy, **keys), sign_revocation(bytes(32), **keys)] * 2:
         assert submit_entry(entry).status == 200
     rounds = caller.send_request("GET", f"/v1/log/rounds?first={pruned_round}").body

@@ -22,7 +22,7 @@ from venire.replica.metrics import register_replica_metrics
 from venire.transport.tls import TlsError
 
 _YEARLY_RISK_BUDGET: Final = 1e-6
-# Younger usage is published while the operator's command repeats its entry.
+# Younger usage is published while the operator's entry waits.
 _OVERDUE_USAGE_AGE_MS: Final = 20_000
 
 

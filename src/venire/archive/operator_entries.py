@@ -32,7 +32,7 @@ async def apply_operator_entry(
             if isinstance(entry, Issue) and (error := ledger.membership.find_reissue_error(entry)):
                 raise ConflictError(error)
             if isinstance(entry, ChangePolicy):
-                _check_pruning(follower, usage, entry.policy.pruned_round)
+                await _check_pruning(follower, usage, entry.policy.pruned_round)
             await follower.append_entry(entry)
             await follower.wait_for_barrier()
     if isinstance(entry, ChangeTenants):
@@ -51,12 +51,12 @@ async def apply_operator_entry(
     raise UnavailableError("the log did not confirm the entry; submit it again")
 
 
-def _check_pruning(follower: Follower, usage: UsageMeter, pruned_round: int) -> None:
+async def _check_pruning(follower: Follower, usage: UsageMeter, pruned_round: int) -> None:
     """An archive that skips the pruned rounds cannot count their requests."""
     ledger = follower.ledger
     if pruned_round > ledger.membership.get_latest_policy().pruned_round:
         follower.require_history()
-        if usage.find_unpublished_position() <= ledger.get_header(pruned_round).log_position:
+        if not await usage.wait_for_publication(ledger.get_header(pruned_round)):
             raise UnavailableError(f"the usage through {pruned_round=} is not published yet")
 
 

@@ -24,13 +24,15 @@ from venire.feed.records import (
 from venire.feed.upgrades import UNPUBLISHED_USAGE_DETAIL
 from venire.log.interface import RecordTooLargeError
 from venire.protocol.api import MonthlyUsage, UsageReport
+from venire.protocol.header import Header
 from venire.runtime import run_together
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants import Tenant
 
 # The scan of a whole history can take hours, and most of its entries are already published.
 _SCAN_TIMEOUT_S: Final = 5.0
-_PUBLICATION_TIMEOUT_S: Final = 15.0
+# More than the gateways' interval of publication, and less than their timeout of a call.
+_PUBLICATION_TIMEOUT_S: Final = 13.0
 _RETIRED_INTERVAL_S: Final = 5.0
 # The log keeps every version of a record, so each holds only a part of the tenants.
 _SHARD_COUNT: Final = 16
@@ -101,6 +103,14 @@ class UsageMeter:
         rows = self._unpublished.rows.items()
         positions = [position for position, row in rows if not self._is_published(position, row)]
         return min([*positions, self._unpublished.position + 1])
+
+    async def wait_for_publication(self, header: Header) -> bool:
+        """Return whether the usage through `header` is published. Wait unless it is overdue."""
+        age_s = (self._follower.ledger.time_ms - header.time_ms) / 1000
+        return await self._wait_while(
+            lambda: self.find_unpublished_position() <= header.log_position,
+            _PUBLICATION_TIMEOUT_S - age_s,
+        )
 
     async def wait_for_erasable_payloads(self, positions: Iterable[int]) -> None:
         """Like `require_erasable_payloads`, after a wait for the gateways' next publications."""
