@@ -57,6 +57,13 @@ class RunningStore:
             return {key: row for code in b"eoy" for key, row in scan_table(store, code)}
 
 
+def damage_silently(path):
+    """Keep the file's size and modification time."""
+    status = path.stat()
+    flip_byte(path)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
 def scan_table(store, code):
     return store.scan(bytes([code]), bytes([code + 1]))
 
@@ -90,26 +97,48 @@ async def test_full_backup_shares_no_file(running, tmp_path):
 
 
 async def test_damage_to_an_earlier_backup_does_not_reach_the_next(running, tmp_path):
-    """The damage keeps each file's size and time."""
     await running.back_up("first")
     paths = sorted(tmp_path.glob("backups/first/store/payloads/*"))[::3]
     for path in paths:
-        status = path.stat()
-        flip_byte(path)
-        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        damage_silently(path)
     report = await running.back_up("second")
     assert report.damaged_paths == paths
     assert report.copied_size_bytes < 4 * FILE_PAYLOAD_COUNT * PAYLOAD_SIZE_BYTES
     assert running.restore_rows("second") == running.rows
 
 
-async def test_backup_that_trusts_the_earlier_one_reads_no_linked_file(running):
+@pytest.fixture
+def two_checked_files(monkeypatch):
+    monkeypatch.setattr(backup_files, "_CHECKED_BYTES_PER_COPIED_BYTE", 0)
+    size_bytes = 2 * FILE_PAYLOAD_COUNT * PAYLOAD_SIZE_BYTES
+    monkeypatch.setattr(backup_files, "_MIN_CHECKED_SIZE_BYTES", size_bytes)
+
+
+async def test_backups_read_the_linked_files_in_rotation(running, tmp_path, two_checked_files):
+    assert not (await running.back_up("first")).unchecked_files
+    checked_names = []
+    for index in range(4):
+        with patch.object(
+            backup_files, "_compute_checksum", wraps=backup_files._compute_checksum
+        ) as compute_checksum:
+            report = await running.back_up(f"later-{index}")
+        paths = [call.args[0] for call in compute_checksum.call_args_list]
+        checked_names += [path.name for path in paths if path.parent.name == "payloads"]
+        assert sum(item.name.startswith("payloads/") for item in report.unchecked_files) == 6
+    assert sorted(checked_names) == sorted(os.listdir(tmp_path / "store/payloads"))
+    assert running.restore_rows("later-3") == running.rows
+
+
+@pytest.mark.parametrize(("indices", "checks_all"), [((7,), True), ((0, 7), False)])
+async def test_option_or_damage_extends_the_check_to_every_linked_file(
+    running, tmp_path, two_checked_files, indices, checks_all
+):
     await running.back_up("first")
-    with patch.object(
-        backup_files, "_compute_checksum", wraps=backup_files._compute_checksum
-    ) as compute_checksum:
-        await running.back_up("second", checks_linked_files=False)
-    assert {call.args[0].parent.name for call in compute_checksum.call_args_list} == {"store"}
+    paths = [sorted(tmp_path.glob("backups/first/store/payloads/*"))[index] for index in indices]
+    for path in paths:
+        damage_silently(path)
+    report = await running.back_up("second", checks_all=checks_all)
+    assert (report.damaged_paths, report.unchecked_files) == (paths, [])
     assert running.restore_rows("second") == running.rows
 
 

@@ -26,7 +26,7 @@ from venire.ledger.rocks import RocksStore, lock_directory
 from venire.ledger.schema import HistoryStart, Tables
 from venire.ledger.store_errors import CORRUPTION_MARKER_NAME, StoreError
 from venire.replica import backup_files
-from venire.replica.backup_files import MANIFEST_NAME, Manifest, StoreCopy
+from venire.replica.backup_files import MANIFEST_NAME, Manifest, StoreCopy, UncheckedFile
 from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.control import connect_to_replica
 from venire.replica.keys.database import DATABASE_DIRECTORY_NAME, KeyDatabaseCopy
@@ -53,6 +53,8 @@ class BackupReport(NamedTuple):
     damaged_paths: list[Path]  # Of the earlier backup.
     # The store lacks the rounds through this one, although they are not pruned. Otherwise 0.
     checkpoint_round: int
+    # The linked files that this backup has not read, the longest unread first.
+    unchecked_files: list[UncheckedFile]
 
 
 async def back_up_replica(
@@ -61,7 +63,7 @@ async def back_up_replica(
     output_directory: Path,
     *,
     is_full: bool = False,
-    checks_linked_files: bool = True,
+    checks_all: bool = False,
 ) -> BackupReport:
     """Create `output_directory` as a consistent copy of the running replica's store."""
     if output_directory.exists():
@@ -73,7 +75,7 @@ async def back_up_replica(
         output_directory,
         partial(_hold_snapshot, config, role),
         is_full=is_full,
-        checks_linked_files=checks_linked_files,
+        checks_all=checks_all,
     )
 
 
@@ -92,12 +94,12 @@ async def write_backup(
     hold_snapshot: Callable[[], AbstractAsyncContextManager[object]],
     *,
     is_full: bool = False,
-    checks_linked_files: bool = True,
+    checks_all: bool = False,
 ) -> BackupReport:
     """`output_directory` appears only once it is complete, verified and durable.
 
-    Without `checks_linked_files` it reads only what is new, but can inherit an earlier backup's
-    damage. That suits a file system with checksums of its own (journal/incremental-history.md).
+    It reads the files that it shares with an earlier backup in rotation, or all of them with
+    `checks_all` or once it has found a damaged one.
     """
     create_directory(output_directory.parent)
     source = str(store_directory.resolve())
@@ -111,8 +113,10 @@ async def write_backup(
         for attempt_count in range(1, _MAX_ATTEMPT_COUNT + 1):
             for item in copies:
                 await item.copy_changed_files()
-                if checks_linked_files:
-                    await item.check_linked_files()
+                await item.check_linked_files(checks_all=checks_all)
+            if any(item.damaged_paths for item in copies):
+                for item in copies:
+                    await item.check_linked_files(checks_all=True)
             try:
                 manifest, checkpoint_round = await _finish_copies(hold_snapshot, *copies)
                 break
@@ -127,6 +131,7 @@ async def write_backup(
         sum(item.copied_size_bytes for item in copies),
         [path for item in copies for path in item.damaged_paths],
         checkpoint_round,
+        sorted(file for item in copies for file in item.list_unchecked_files()),
     )
 
 
@@ -136,7 +141,7 @@ async def _finish_copies(
     key_copy: StoreCopy | None = None,
 ) -> tuple[Manifest, int]:
     """Return the manifest and `BackupReport.checkpoint_round`."""
-    key_checksums, key_position = {}, 0
+    key_checksums, key_position, times_s = {}, 0, {}
     if key_copy:
         key_copy.copy_database_manifest()
         await key_copy.copy_changed_files()
@@ -146,6 +151,7 @@ async def _finish_copies(
         ):
             key_checksums = await key_copy.verify_files(keys)
             key_position = read_saved_position(keys)
+        times_s = key_copy.list_verification_times()
     for _ in range(_MAX_ATTEMPT_COUNT):
         if await copy.copy_changed_files() <= _MAX_LAST_PASS_SIZE_BYTES:
             break
@@ -161,7 +167,8 @@ async def _finish_copies(
             f"but its rounds start after log position {start.log_position}"
         )
     is_pruned = change is not None and start.log_position <= change.policy.pruned_position
-    return Manifest(3, checksums, key_checksums), 0 if is_pruned else start.round
+    times_s |= copy.list_verification_times()
+    return Manifest(3, checksums, key_checksums, times_s), 0 if is_pruned else start.round
 
 
 @contextmanager

@@ -8,9 +8,11 @@ import asyncio
 import hashlib
 import os
 import shutil
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import Final, Literal, NamedTuple, Protocol, TypeAlias
 
@@ -27,7 +29,6 @@ from venire.ledger import payload_table
 from venire.ledger.rocks import lock_directory
 from venire.ledger.store_errors import CorruptStoreError, StoreError
 from venire.replica.config import STORE_DIRECTORY_NAME
-from venire.runtime import split_chunks
 
 # A file's size, and its modification time in nanoseconds.
 FileVersion: TypeAlias = tuple[int, int]
@@ -39,6 +40,10 @@ _SOURCE_NAME: Final = "source"
 _CURRENT_NAME: Final = "CURRENT"
 # Hashing releases the GIL, and one thread does about 1 GB a second.
 _CHECKSUM_THREAD_COUNT: Final = 4
+# A backup reads this many bytes of its linked files, and this many more for each copied byte. So
+# its cost follows what is new, and damage is found (journal/incremental-history.md).
+_MIN_CHECKED_SIZE_BYTES: Final = 256 * 1024 * 1024
+_CHECKED_BYTES_PER_COPIED_BYTE: Final = 4
 
 
 class Manifest(Struct, frozen=True, forbid_unknown_fields=True):
@@ -47,11 +52,19 @@ class Manifest(Struct, frozen=True, forbid_unknown_fields=True):
     checksums: dict[str, str]
     # From version 3, the same for the key set, which a pruned store cannot rebuild.
     key_checksums: dict[str, str] = {}
+    # From version 3, by checksum: the Unix time at which a backup last read that data file.
+    verification_times_s: dict[str, float] = {}
 
 
 class EarlierBackup(NamedTuple):
     directory: Path
     manifest: Manifest
+
+
+class UncheckedFile(NamedTuple):
+    verification_time_s: float
+    name: str
+    size_bytes: int
 
 
 def _has_source(backup_directory: Path, source: str) -> bool:
@@ -153,6 +166,7 @@ class StoreCopy:
         self._directories = [self.directory]
         earlier_directory, manifest = earlier or (backup_directory, Manifest(3, {}))
         self._earlier_checksums = manifest.key_checksums
+        self._earlier_times_s = manifest.verification_times_s
         if name == STORE_DIRECTORY_NAME:
             self._directories.append(self.directory / payload_table.DIRECTORY_NAME)
             self._earlier_checksums = manifest.checksums
@@ -167,7 +181,7 @@ class StoreCopy:
             if (self.directory / name).samefile(self._earlier_directory / name):
                 self._delete_file(name)  # A new link gets its checksum.
         self._unchecked_names: set[str] = set()  # Of linked files.
-        self.copied_size_bytes = 0
+        self.copied_size_bytes = self._checked_size_bytes = 0
         self.damaged_paths: list[Path] = []
 
     def get_size_bytes(self) -> int:
@@ -206,8 +220,37 @@ class StoreCopy:
                 return True
         return False
 
-    async def check_linked_files(self) -> None:
-        """Drop the linked files that are damaged, so that the next pass copies them."""
+    def list_unchecked_files(self) -> list[UncheckedFile]:
+        """Return the linked files that this backup has not read, the longest unread first."""
+        return sorted(
+            UncheckedFile(
+                self._earlier_times_s.get(self._checksums[name], 0.0), name, self._versions[name][0]
+            )
+            for name in self._unchecked_names
+        )
+
+    def list_verification_times(self) -> dict[str, float]:
+        """Return this copy's part of `Manifest.verification_times_s`."""
+        return dict.fromkeys(self._checksums.values(), time.time()) | {
+            self._checksums[item.name]: item.verification_time_s
+            for item in reversed(self.list_unchecked_files())
+        }
+
+    def _select_due_files(self) -> Iterator[str]:
+        max_size_bytes = (
+            _MIN_CHECKED_SIZE_BYTES + _CHECKED_BYTES_PER_COPIED_BYTE * self.copied_size_bytes
+        )
+        for item in self.list_unchecked_files():
+            if self._checked_size_bytes >= max_size_bytes:
+                return
+            self._checked_size_bytes += item.size_bytes
+            yield item.name
+
+    async def check_linked_files(self, *, checks_all: bool) -> None:
+        """Drop the linked files that are damaged, so that the next pass copies them.
+
+        Without `checks_all`, read only the longest unread ones.
+        """
 
         def is_intact(name: str) -> bool:
             with suppress(OSError):
@@ -215,15 +258,16 @@ class StoreCopy:
             return False
 
         loop = asyncio.get_running_loop()
+        due_names = iter(sorted(self._unchecked_names)) if checks_all else self._select_due_files()
         with ThreadPoolExecutor(_CHECKSUM_THREAD_COUNT) as executor:
-            for names in split_chunks(sorted(self._unchecked_names), 16 * _CHECKSUM_THREAD_COUNT):
+            while names := list(islice(due_names, 16 * _CHECKSUM_THREAD_COUNT)):
                 futures = [loop.run_in_executor(executor, is_intact, name) for name in names]
                 for name, result in zip(names, await asyncio.gather(*futures), strict=True):
+                    self._unchecked_names.remove(name)
                     if not result:
                         self.damaged_paths.append(self._earlier_directory / name)
                         del self._earlier_checksums[name]
                         self._delete_file(name)
-        self._unchecked_names.clear()
 
     def copy_database_manifest(self) -> None:
         """RocksDB only appends to its MANIFEST, and ignores an incomplete last record."""

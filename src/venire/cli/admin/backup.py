@@ -1,6 +1,7 @@
 """`venire admin backup` and `restore`."""
 
 import asyncio
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 
@@ -36,17 +37,17 @@ def load_replica_config(
 @_add_backup_directory
 @click.option("--full", "is_full", is_flag=True, help="Share no file with an earlier backup.")
 @click.option(
-    "--trust-earlier",
-    "trusts_earlier",
+    "--check-all",
+    "checks_all",
     is_flag=True,
-    help="Do not read the files that are shared with the earlier backup.",
+    help="Read every file that is shared with the earlier backup, not only the longest unread.",
 )
 @add_config_options
 def create_backup(
     role: str,
     backup_directory: Path,
     is_full: bool,
-    trusts_earlier: bool,
+    checks_all: bool,
     config_path: Path,
     overrides: tuple[str, ...],
 ) -> None:
@@ -58,7 +59,7 @@ def create_backup(
     from venire.replica.backup import back_up_replica
 
     config = load_replica_config(_CONFIG_TYPES[role], config_path, overrides)
-    options = {"is_full": is_full, "checks_linked_files": not trusts_earlier}
+    options = {"is_full": is_full, "checks_all": checks_all}
     report = asyncio.run(back_up_replica(config, role, backup_directory, **options))
     for path in report.damaged_paths:
         click.echo(f"Warning: {path} of an earlier backup is damaged.", err=True)
@@ -72,6 +73,13 @@ def create_backup(
         f"Wrote {backup_directory}: {report.size_bytes / 1e6:.1f} MB, "
         f"after copying {report.copied_size_bytes / 1e6:.1f} MB."
     )
+    if files := report.unchecked_files:
+        oldest_time = datetime.fromtimestamp(files[0].verification_time_s, UTC)
+        click.echo(
+            f"{sum(file.size_bytes for file in files) / 1e6:.1f} MB of it were not read again. "
+            f"Earlier backups have read them since {oldest_time:%Y-%m-%d %H:%M} UTC; "
+            "--check-all reads everything."
+        )
 
 
 @click.command("restore")
