@@ -19,7 +19,7 @@ import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
@@ -61,13 +61,13 @@ def run_load(cluster, rate):
             process.send_signal(signal.SIGINT)
 
 
-def find_key_worker(cluster, name):
+def find_child(cluster, name, child_name):
     children = psutil.Process(cluster.processes.get_pid(name)).children(recursive=True)
-    return next(child for child in children if child.name() == "key-set")
+    return next(child for child in children if child.name() == child_name)
 
 
 def time_load(cluster, rate, duration_s, *, is_cold=False):
-    worker, stop_event = find_key_worker(cluster, "signer-0"), Event()
+    worker, stop_event = find_child(cluster, "signer-0", "key-set"), Event()
     start_cpu_s = sum(worker.cpu_times()[:2])
     with ThreadPoolExecutor(1) as executor:
         if is_cold:
@@ -131,39 +131,56 @@ def fetch_status(cluster, path):
         return "no connection"
 
 
+def read_archive_cpu_s(cluster):
+    """Return the CPU time of the receiving archive, of its verifiers, and of a sending archive."""
+    receiver, sender = (find_child(cluster, name, "archive") for name in ("gateway-2", "gateway-0"))
+    verifiers = [child for child in receiver.children() if child.name() == "verifier"]
+    groups = [receiver], verifiers, [sender]
+    return [sum(sum(process.cpu_times()[:2]) for process in group) for group in groups]
+
+
 def time_archive(cluster, rate, duration_s):
+    def wait_for_message(message):
+        """Return its time. A gateway serves through another archive until its own is current."""
+        nonlocal log_size
+        while (offset := log_path.read_text().find(message, log_size)) < 0:
+            assert time.monotonic() - start_s < TIMEOUT_S, statuses
+            with suppress(psutil.Error, StopIteration):
+                cpu_samples_s.append(read_archive_cpu_s(cluster))
+            statuses[fetch_status(cluster, "/v1/requests/0")] += 1
+            time.sleep(0.1)
+        click.echo(f"  its archive logs {message}: {time.monotonic() - start_s:.1f} s")
+        log_size = offset + len(message)
+        return time.monotonic()
+
     statuses, log_path = Counter(), cluster.layout.get_log_path("gateway-2")
+    cpu_samples_s = []
     with run_load(cluster, rate):
         log_size = len(log_path.read_text())
         start_s = replace_disk(
             cluster, "gateway-2", lambda: fetch_status(cluster, "/readyz") == 200
         )
-        # A gateway serves through another archive until its own has reached each of these.
-        times_s = []
-        for message in ("caught up", "the backfill is complete", "caught up"):
-            while (offset := log_path.read_text().find(message, log_size)) < 0:
-                assert time.monotonic() - start_s < TIMEOUT_S, statuses
-                time.sleep(0.25)
-                statuses[fetch_status(cluster, "/v1/requests/0")] += 1
-            click.echo(f"  its archive logs {message!r}: {time.monotonic() - start_s:.1f} s")
-            log_size = offset + len(message)
-            times_s.append(time.monotonic())
+        wait_for_message('"caught up"')
+        first_s = wait_for_message('"backfilling"')
+        cpu_samples_s.clear()
+        backfill_duration_s = wait_for_message("the backfill is complete") - first_s
+        cpu_s = [f"{max(values) - values[0]:.1f}" for values in zip(*cpu_samples_s, strict=True)]
+        wait_for_message('"caught up"')
     click.echo(f"  statuses of an old ID meanwhile: {dict(statuses)}")
     assert statuses.keys() <= {200, 503, "no connection"}
     directory = cluster.layout.get_data_directory("gateway-2")
-    rate_mb_s = (
-        measure_size_bytes(directory / STORE_DIRECTORY_NAME) / (times_s[1] - times_s[0]) / 1e6
-    )
+    size_bytes = measure_size_bytes(directory / STORE_DIRECTORY_NAME)
     click.echo(
-        f"  backfill: {rate_mb_s:.0f} MB/s; the disk: {measure_disk_mb_s(directory):.0f} MB/s"
+        f"  backfill: {size_bytes / 1e6:.0f} MB at {size_bytes / 1e6 / backfill_duration_s:.0f} "
+        f"MB/s; the disk: {measure_disk_mb_s(directory, size_bytes):.0f} MB/s\n"
+        f"  CPU s of the receiver, its verifiers and one sender: {', '.join(cpu_s)}"
     )
 
 
-def measure_disk_mb_s(directory):
-    """Write and sync 1 GiB."""
+def measure_disk_mb_s(directory, size_bytes):
     block, start_s = os.urandom(2**24), time.monotonic()
     with TemporaryFile(dir=directory) as file:
-        for _ in range(64):
+        while file.tell() < size_bytes:
             file.write(block)
         os.fsync(file.fileno())
         return file.tell() / 1e6 / (time.monotonic() - start_s)
