@@ -125,7 +125,7 @@ async def test_backups_read_the_linked_files_in_rotation(running, tmp_path, two_
         paths = [call.args[0] for call in compute_checksum.call_args_list]
         checked_names += [path.name for path in paths if path.parent.name == "payloads"]
         assert sum(item.name.startswith("payloads/") for item in report.unchecked_files) == 6
-    assert sorted(checked_names) == sorted(os.listdir(tmp_path / "store/payloads"))
+    assert sorted(checked_names) == sorted(path.name for path in tmp_path.glob("store/payloads/*"))
     assert running.restore_rows("later-3") == running.rows
 
 
