@@ -11,6 +11,8 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from experiments.checker.load import PLAIN_ID_PREFIX
+
 VENIRE = os.environ.get("VENIRE") or str(Path(sys.executable).with_name("venire"))
 OUTCOMES = ("certified", "refused")
 ACKNOWLEDGMENTS = (*OUTCOMES, "pending", 204, 409, 410)
@@ -30,7 +32,7 @@ COVERAGE_EVENTS = (
     "rebuilding the key set",
     "node evicted",
 )
-FAILURE_EVENTS = ("Traceback", "contradicts")
+FAILURE_EVENTS = ("Traceback", "the log contradicts")
 # A gateway without a fault has received a call this long after its start.
 MAX_ARRIVAL_DELAY_S = 2
 MEMBERS = {
@@ -38,11 +40,31 @@ MEMBERS = {
     "certified": ["certificate", "output"],
     "refused": ["certificate", "reason"],
 }
+# What a recorder that does not run the processes omits.
+SUMMARY_DEFAULTS = {
+    "dead_names": [],
+    "log_events": {},
+    "is_upgrade": False,
+    "has_other_load": False,
+    "is_secondary": False,
+}
 
 
 def read_rows(path):
     with path.open("rb") as file:
         return [json.loads(line) for line in file]
+
+
+def load_file_job(directory):
+    """Return the tenant, and each record's number, text and output, or None without a job."""
+    if not (directory / "job.json").exists():
+        return None
+    with (directory / "job-output.jsonl").open("rb") as file:
+        rows = [
+            (row["fields"]["row"], row["text"], row.get("output")) for row in map(json.loads, file)
+        ]
+    inputs = [(row["row"], row["text"]) for row in read_rows(directory / "job-input.jsonl")]
+    return json.loads((directory / "job.json").read_text()) | {"rows": rows, "inputs": inputs}
 
 
 def load_record(directory):
@@ -68,7 +90,8 @@ def load_record(directory):
         "texts": {row["digest"]: row["text"] for row in read_rows(directory / "texts.jsonl")},
         "keys": read_rows(directory / "keys.jsonl"),
         "erasures": read_rows(directory / "erasures.jsonl"),
-        "summary": json.loads((directory / "summary.json").read_text()),
+        "summary": SUMMARY_DEFAULTS | json.loads((directory / "summary.json").read_text()),
+        "job": load_file_job(directory),
     }
 
 
@@ -76,9 +99,10 @@ def run_local_models(directory, record):
     """Return each certified text's output from `venire model run`, by model ID and text."""
     outputs = {}
     for name, model_id in record["summary"]["model_ids"].items():
-        texts = sorted(
-            {reply["text"] for reply in record["replies"].values() if reply["model_id"] == model_id}
-        )
+        texts = [row["text"] for row in record["replies"].values() if row["model_id"] == model_id]
+        if name == "shipped" and record["job"]:
+            texts += [text for _, text in record["job"]["inputs"]]
+        texts = sorted(set(texts))
         (directory / "local.jsonl").write_text(
             "".join(json.dumps({"text": text}) + "\n" for text in texts)
         )
@@ -317,6 +341,7 @@ def check_request(key, events, record, local_outputs, report):
             event["phase"] == "final"
             and acknowledged_time < math.inf
             and state not in (*OUTCOMES, 410)
+            and (state != 429 or event is events[-1])
         ):
             report("B3 C3", f"the final state of an acknowledged request is {state}", label)
     if select("refused") and first_candidates:
@@ -367,6 +392,31 @@ def check_refusal(key, candidates, refusal_time, record, report):
         )
 
 
+def list_usage_rows(usage, summary):
+    """Other recorders may still have been sending."""
+    return [
+        row
+        for row in usage["usage"]
+        if row["tenant_id"] in summary["tenant_ids"] or not summary["has_other_load"]
+    ]
+
+
+def count_usage(usage, tenant_id):
+    return sum(row["request_count"] for row in usage["usage"] if row["tenant_id"] == tenant_id)
+
+
+def check_file_job(job, summary, local_outputs, report):
+    """Return the job's usage."""
+    if sorted(row[:2] for row in job["rows"]) != job["inputs"]:
+        report("J1", "the job's output does not have each record once", len(job["rows"]))
+    for number, text, output in job["rows"]:
+        if not output or output != local_outputs.get((summary["model_ids"]["shipped"], text)):
+            report("J1 C4", "the job's output differs from a local run", number)
+    if (count := count_usage(summary["usage"][0], job["tenant_id"])) != len(job["inputs"]):
+        report("J2", "the job is not billed once per record", (count, len(job["inputs"])))
+    return count
+
+
 def check_history(record, local_outputs):
     violations = defaultdict(list)
 
@@ -382,12 +432,10 @@ def check_history(record, local_outputs):
         bound_counts[key[0]] += is_bound
         tombstone_counts[key[0]] += may_be_tombstone
     for gateway, usage in enumerate(summary["usage"]):
-        if usage != summary["usage"][0]:
+        if list_usage_rows(usage, summary) != list_usage_rows(summary["usage"][0], summary):
             report("V3", "two gateways report different usage", gateway)
         for tenant, tenant_id in enumerate(summary["tenant_ids"]):
-            count = sum(
-                row["request_count"] for row in usage["usage"] if row["tenant_id"] == tenant_id
-            )
+            count = count_usage(usage, tenant_id)
             if not 0 <= bound_counts[tenant] - count <= tombstone_counts[tenant]:
                 report(
                     "T11 V3",
@@ -397,7 +445,7 @@ def check_history(record, local_outputs):
     if all(reply["version"] < 4 for reply in record["replies"].values()):
         report("V9", "no outcome has rules version 4", len(record["replies"]))
     for event in FAILURE_EVENTS:
-        if summary["log_events"][event]:
+        if summary["log_events"].get(event):
             report("C18 C23", f"a process has logged {event!r}", summary["log_events"][event])
     for row in record["faults"]:
         if row.get("dead_names"):
@@ -410,7 +458,9 @@ def check_history(record, local_outputs):
                 row,
             )
     status = summary["status"]
-    if (
+    if record["job"]:
+        bound_counts["job"] = check_file_job(record["job"], summary, local_outputs, report)
+    if not summary["has_other_load"] and (
         status["certified_count"] + status["refused_count"] + status["pending_count"]
         != bound_counts.total()
     ):
@@ -424,22 +474,20 @@ def check_history(record, local_outputs):
     return violations
 
 
-def check_public_log(directory, replies_path):
+def check_public_log(directory, reply_paths, *, is_secondary):
     violations, genesis = defaultdict(list), ["--genesis", directory / "genesis.json"]
     exports = sorted(directory.glob("export-*"))
-    for promises, arguments in (
-        ("B1 C1", ["verify", replies_path, "--log", exports[-1]]),
-        (
-            "C17 A30",
-            ["audit", exports[0], "--processes", "4", "--state", directory / "audit-state"],
-        ),
-    ):
+    commands = [("B1 C1", ["verify", path, "--log", exports[-1]]) for path in reply_paths]
+    if not is_secondary:
+        state = directory / "audit-state"
+        commands.append(("C17 A30", ["audit", exports[0], "--processes", "4", "--state", state]))
+    for promises, arguments in commands:
         result = subprocess.run([VENIRE, *arguments, *genesis], capture_output=True, text=True)
         if result.returncode:
             violations[f"{promises}: venire {arguments[0]} failed"].append(
                 (result.stdout + result.stderr)[-400:]
             )
-    for kind in ("rounds", "epochs"):
+    for kind in ("rounds", "epochs") if not is_secondary else ():
         rows = {}  # By number, because archives prune at different times.
         for path in directory.glob(f"export-*/{kind}/*.jsonl"):
             for row in read_rows(path):
@@ -460,13 +508,39 @@ def print_memory(rows):
             3 * index // len(rows),
         )
         peaks[third] = max(peaks[third], round(row["size_mib"]))
-    print("peak MiB by third:", dict(sorted(peaks_mib.items())))
+    if rows:
+        print("peak MiB by third:", dict(sorted(peaks_mib.items())))
+
+
+def print_plain_load(calls):
+    """Print the rate and the latency of the plain load. A call without an answer is infinite."""
+    calls = [
+        call
+        for call in calls
+        if call["kind"] == "post" and call["items"][0]["request_id"].startswith(PLAIN_ID_PREFIX)
+    ]
+    if not calls:
+        return
+    latencies_s = sorted(
+        call["end"] - call["start"]
+        if [result["state"] for result in call["results"]] == ["certified"]
+        else math.inf
+        for call in calls
+    )
+    duration_s = max(call["start"] for call in calls) - min(call["start"] for call in calls)
+    print(
+        f"plain load: {60 * len(calls) / duration_s:.0f} a minute,",
+        f"{1 - latencies_s.count(math.inf) / len(calls):.2%} certified,",
+        *(f"p{rank} {latencies_s[len(calls) * rank // 100]:.2f} s" for rank in (50, 90, 99)),
+    )
 
 
 def check_directory(directory):
     record = load_record(directory)
     violations = check_history(record, run_local_models(directory, record)) | check_public_log(
-        directory, directory / "replies.jsonl"
+        directory,
+        [directory / "replies.jsonl", *directory.glob("job-output.jsonl")],
+        is_secondary=record["summary"]["is_secondary"],
     )
     states = Counter(str(result["state"]) for call in record["calls"] for result in call["results"])
     print(f"{len(record['calls'])} calls, results:", dict(states))
@@ -488,6 +562,7 @@ def check_directory(directory):
         "log messages:",
         record["summary"]["log_events"],
     )
+    print_plain_load(record["calls"])
     print_memory(read_rows(directory / "memory.jsonl"))
     for description, subjects in violations.items():
         print(
@@ -613,7 +688,18 @@ def plant_violations(directory):
     reply = next(row for row in read_rows(directory / "replies.jsonl") if "output" in row)
     reply["output"]["logits"][0] += 1
     (directory / "planted.jsonl").write_text(json.dumps(reply) + "\n")
-    compare_violations("B1", check_public_log(directory, directory / "planted.jsonl"))
+    compare_violations(
+        "B1", check_public_log(directory, [directory / "planted.jsonl"], is_secondary=True)
+    )
+    if job := record["job"]:
+        for promise, change in (
+            ("J1", {"rows": job["rows"][1:]}),
+            ("J1", {"rows": [(*job["rows"][0][:2], {"label": "x"}), *job["rows"][1:]]}),
+            ("J2", {"tenant_id": record["summary"]["tenant_ids"][1]}),
+        ):
+            compare_violations(
+                promise, check_history(record | {"job": job | change}, local_outputs)
+            )
     return int(missed_count > 0)
 
 

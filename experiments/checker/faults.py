@@ -12,9 +12,9 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from experiments.checker.check import COVERAGE_EVENTS, FAILURE_EVENTS, VENIRE
 from venire.pidfile import read_live_pid
 
-VENIRE = os.environ.get("VENIRE") or str(Path(sys.executable).with_name("venire"))
 # By role: the offsets of the first process's ports in the cluster's block.
 PORT_OFFSETS = {"log": (1, 6, 11), "signer": (17,), "gateway": (76,)}
 NODE_PORT_OFFSET = 101
@@ -26,7 +26,12 @@ async def run_venire(*arguments, is_checked=True, program=(VENIRE,)):
     process = await asyncio.create_subprocess_exec(
         *program, *map(str, arguments), stdout=subprocess.PIPE, stderr=subprocess.PIPE
     )
-    output, errors = await process.communicate()
+    try:
+        output, errors = await process.communicate()
+    except asyncio.CancelledError:
+        process.kill()
+        await process.wait()
+        raise
     if process.returncode and is_checked:
         raise RuntimeError(
             f"venire {arguments} exited with {process.returncode}: {errors.decode()[-900:]}"
@@ -117,6 +122,10 @@ class Cluster:
     def read_log(self, name):
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
 
+    def count_log_events(self, names):
+        logs = "".join(map(self.read_log, names))
+        return {event: logs.count(event) for event in (*COVERAGE_EVENTS, *FAILURE_EVENTS)}
+
     def is_backfilling(self, name):
         log = self.read_log(name)[self.log_offsets.get(name, 0) :]
         store = self.directory / "data" / name / "store"
@@ -174,12 +183,18 @@ class Cluster:
 class FaultInjector:
     """One loop per role keeps the failed processes of each role a minority, apart from outages."""
 
-    def __init__(self, cluster, recorder, workload, seed):
+    def __init__(self, cluster, recorder, workload, seed, spared_names=()):
+        """`spared_names` are only paused and partitioned, so that a slow leak can show."""
         self.cluster, self.recorder, self.workload = cluster, recorder, workload
+        self.spared_names = spared_names
         self.random, self.links, self.snapshots = random.Random(seed), {}, {}
         self.locks = {role: asyncio.Lock() for role in (*cluster.names, "node")}
 
     async def apply_fault(self, kind, names):
+        if set(names) & set(self.spared_names) and not kind.startswith(("pause", "partition")):
+            names = [name for name in names if name not in self.spared_names]
+            if not names:
+                return
         cluster, duration_s = self.cluster, self.random.choice((0.3, 0.8, 2, 3.5, 7, 12))
         row = {"kind": kind, "names": names, "start": time.time()}
         row["dead_names"] = [

@@ -5,6 +5,7 @@ import hashlib
 import itertools
 import json
 import random
+import ssl
 import time
 from urllib.parse import quote
 
@@ -37,6 +38,7 @@ WORDS = [
 ]
 ID_SUFFIXES = ("", "", "", "", "/a/../b", " %2F?x#y", "\u00e9\u4e2d", "\n\x00", "+;=&")
 MODELS = ("second", "shipped")
+PLAIN_ID_PREFIX = "plain-"
 
 
 def compute_digest(data):
@@ -46,8 +48,10 @@ def compute_digest(data):
 class Recorder:
     """Writes calls.jsonl, and each distinct text and outcome once."""
 
-    def __init__(self, directory, urls, api_keys, model_ids):
-        self.urls, self.api_keys, self.model_ids = urls, api_keys, model_ids
+    def __init__(self, directory, config):
+        """`config` is the content of cluster.json."""
+        self.directory, self.api_keys, self.model_ids = directory, [], {}
+        self.urls, self.ca_path = config["gateway_urls"], config.get("ca_path")
         self.files = {
             name: (directory / f"{name}.jsonl").open(
                 "wb", buffering=0 if name in ("faults", "erasures") else -1
@@ -55,7 +59,8 @@ class Recorder:
             for name in ("calls", "texts", "replies", "faults", "keys", "erasures", "memory")
         }
         self.digests = set()
-        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        context = ssl.create_default_context(cafile=self.ca_path)
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=context))
 
     def write_row(self, name, row):
         self.files[name].write(json.dumps(row).encode() + b"\n")
@@ -346,9 +351,28 @@ class Workload:
             self.start_task(
                 self.recorder.send_call("post", 0, self.choose_gateway(), [self.known[-1][1]])
             )
+        await self.start_operations(self.run_operation, duration_s, rate_per_s)
+
+    async def run_plain_load(self, duration_s, rate_per_s):
+        """Tenant 0 sends new IDs, to the light gateways if there are any. The rate has a ramp."""
+        first_gateway = 3 if self.gateway_count > 5 else 0
+
+        async def send_request():
+            text = " ".join(self.random.choices(WORDS, k=self.random.randint(3, 60)))
+            item = {"request_id": f"{PLAIN_ID_PREFIX}{next(self.counter)}", "text": text}
+            gateway = self.random.randrange(first_gateway, self.gateway_count)
+            await self.recorder.send_call("post", 0, gateway, [item], timeout_s=60)
+
+        if rate_per_s:
+            for step in range(1, 6):
+                await self.start_operations(send_request, 1, rate_per_s * step / 6)
+            await self.start_operations(send_request, duration_s - 5, rate_per_s)
+
+    async def start_operations(self, operation, duration_s, rate_per_s):
         next_time_s = time.monotonic()
         end_time_s = next_time_s + duration_s
         while next_time_s < end_time_s:
             next_time_s += self.random.expovariate(rate_per_s)
-            await asyncio.sleep(max(0, next_time_s - time.monotonic()))
-            self.start_task(self.run_operation())
+            if (delay_s := next_time_s - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
+            self.start_task(operation())

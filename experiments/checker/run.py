@@ -5,18 +5,14 @@ import asyncio
 import json
 import math
 import os
-import random
 import re
 import shutil
 import signal
 import subprocess
 import sys
 import time
-from collections import Counter
 from contextlib import suppress
 from pathlib import Path
-
-import aiohttp
 
 import venire
 from experiments.checker import check
@@ -25,128 +21,21 @@ from experiments.checker.faults import (
     Cluster,
     FaultInjector,
     read_process_status,
-    run_venire,
 )
-from experiments.checker.load import WORDS, Recorder, Workload
-
-
-async def fetch_json(recorder, gateway, path, api_key=None):
-    headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
-    for _ in range(60):
-        with suppress(aiohttp.ClientError):
-            async with recorder.session.get(
-                recorder.urls[gateway] + path, headers=headers
-            ) as response:
-                if response.status == 200:
-                    return await response.json()
-        await asyncio.sleep(0.5)
-    raise RuntimeError(f"{gateway=} did not answer {path} with status 200")
-
-
-async def wait_until_ready(recorder, timeout_s):
-    end_time_s, unready = time.monotonic() + timeout_s, set(range(len(recorder.urls)))
-    while unready and time.monotonic() < end_time_s:
-        for gateway in list(unready):
-            try:
-                async with (
-                    asyncio.timeout(2),
-                    recorder.session.get(recorder.urls[gateway] + "/readyz") as response,
-                ):
-                    unready -= {gateway} if response.status == 200 else set()
-            except Exception:
-                pass
-        await asyncio.sleep(0.3)
-    return sorted(unready)
-
-
-async def read_final_states(recorder, directory):
-    """Read every submitted ID from three random gateways."""
-    recorder.files["calls"].flush()
-    keys = {
-        (row["tenant"], item["request_id"])
-        for row in check.read_rows(directory / "calls.jsonl")
-        for item in row["items"]
-    }
-    gateway_count = len(recorder.urls)
-    reads = iter(
-        [(key, gateway) for key in keys for gateway in random.sample(range(gateway_count), 3)]
-    )
-
-    async def read_keys():
-        for (tenant, request_id), gateway in reads:
-            for _ in range(20):
-                row = await recorder.send_call(
-                    "get",
-                    tenant,
-                    gateway,
-                    [{"request_id": request_id}],
-                    wait_ms=50_000,
-                    phase="final",
-                )
-                if row["http"] not in (None, 429, 503):
-                    break
-                await asyncio.sleep(0.2)
-
-    await asyncio.gather(*(read_keys() for _ in range(60)))
-
-
-async def cycle_keys(cluster, recorder, duration_s):
-    """Create and revoke keys of one tenant, and record each gateway's status for them."""
-    end_time_s = time.monotonic() + duration_s
-    revoked_keys = []
-
-    async def probe_key(gateway, api_key, is_revoked):
-        row = {"gateway": gateway, "is_revoked": is_revoked, "start": time.time(), "http": None}
-        with suppress(TimeoutError, aiohttp.ClientError, OSError):
-            async with (
-                asyncio.timeout(15),
-                recorder.session.get(
-                    recorder.urls[gateway] + "/v1/usage",
-                    headers={"Authorization": f"Bearer {api_key}"},
-                ) as response,
-            ):
-                row["http"] = response.status
-        recorder.write_row("keys", row)
-
-    async def probe_revoked_keys():
-        async with asyncio.TaskGroup() as tasks:
-            while await asyncio.sleep(0.1, True) and time.monotonic() < end_time_s:
-                for api_key in revoked_keys[-1:]:
-                    for gateway in range(len(recorder.urls)):
-                        tasks.create_task(probe_key(gateway, api_key, True))
-
-    prober = asyncio.create_task(probe_revoked_keys())
-    while time.monotonic() < end_time_s:
-        with suppress(RuntimeError):
-            api_key = (await cluster.run_admin_command("key", "create", "third")).strip()
-            await asyncio.gather(
-                *(probe_key(gateway, api_key, False) for gateway in range(len(recorder.urls)))
-            )
-            await cluster.run_admin_command("key", "revoke", api_key)
-            revoked_keys.append(api_key)
-        await asyncio.sleep(2)
-    await prober
-
-
-async def repeat_erasures(cluster, recorder, options):
-    """Run `admin erase` for tenant 2, and with `--prune-age` also `policy prune`."""
-    end_time_s, generator = time.monotonic() + options.duration, random.Random(options.seed)
-    while await asyncio.sleep(generator.uniform(5, 15), True) and time.monotonic() < end_time_s:
-        row, command = {"tenants": [2], "age_s": 0}, ("erase", "erased")
-        if options.prune_age and generator.random() < 0.4:
-            row = {"tenants": [0, 1, 2], "age_s": options.prune_age}
-            command = ("policy", "prune", "--older-than", f"{options.prune_age}s")
-        row |= {"start": time.time(), "error": None}
-        try:
-            await cluster.run_admin_command(*command)
-        except RuntimeError as error:
-            row["error"] = str(error)[-200:]
-        recorder.write_row("erasures", row | {"end": time.time()})
+from experiments.checker.load import Recorder, Workload
+from experiments.checker.record import (
+    add_load_options,
+    create_tenants,
+    finish_record,
+    run_clients,
+    train_second_model,
+    wait_until_ready,
+)
 
 
 async def sample_memory(cluster, recorder):
     while await asyncio.sleep(5, True):
-        for name in cluster.operator_names:
+        for name in (*cluster.operator_names, *cluster.list_nodes()[:3]):
             for pid in cluster.list_pids(name):
                 if "RssAnon" in (status := read_process_status(pid)):
                     size_mib = int(status["RssAnon"].split()[0]) / 1024
@@ -179,14 +68,17 @@ async def upgrade_rules(cluster, recorder):
 
 async def run_scenario(cluster, recorder, workload, options):
     if options.upgrade_from:
-        load_task = asyncio.create_task(workload.run(math.inf, options.rate))
+        load_task = asyncio.gather(
+            workload.run(math.inf, options.rate),
+            workload.run_plain_load(math.inf, options.plain_rate),
+        )
         await upgrade_processes(cluster, recorder)
         load_task.cancel()
-    injector = FaultInjector(cluster, recorder, workload, options.seed)
+        with suppress(asyncio.CancelledError):
+            await load_task
+    injector = FaultInjector(cluster, recorder, workload, options.seed, options.spare)
     await asyncio.gather(
-        workload.run(options.duration + 10, options.rate),
-        cycle_keys(cluster, recorder, options.duration),
-        repeat_erasures(cluster, recorder, options),
+        run_clients(cluster, recorder, workload, options),
         *([upgrade_rules(cluster, recorder)] if options.upgrade_from else []),
         *(
             [injector.run(options.duration, not options.no_outages)]
@@ -221,21 +113,7 @@ def copy_package(directory, checkpoint_interval):
 async def run_trial(options, directory):
     copy_package(directory, options.checkpoint_interval)
     old_program = options.upgrade_from and ["env", "-u", "PYTHONPATH", options.upgrade_from]
-    examples = [
-        {"text": " ".join(random.choices(WORDS[index % 2 * 8 :], k=12)), "label": "ab"[index % 2]}
-        for index in range(60)
-    ]
-    (directory / "examples.jsonl").write_text("".join(json.dumps(item) + "\n" for item in examples))
-    await run_venire(
-        "model",
-        "train",
-        directory / "examples.jsonl",
-        "--output",
-        directory / "second.model",
-        "--epochs",
-        1,
-        program=old_program or [VENIRE],
-    )
+    await train_second_model(directory, program=old_program or [VENIRE])
     cluster = Cluster(directory / "cluster", options.gateways)
     try:
         await cluster.start(
@@ -251,24 +129,12 @@ async def run_trial(options, directory):
             options.strategy,
             "--model",
             directory / "second.model",
+            *(["--segment-ms", options.segment_ms] if options.segment_ms else []),
             old_program=old_program,
         )
-        config = json.loads((cluster.directory / "cluster.json").read_text())
-        api_keys = [config["api_key"]]
-        for name in ("other", "erased"):
-            api_keys.append((await cluster.run_admin_command("key", "create", name)).strip())
-        auditor_key = (
-            await cluster.run_admin_command("key", "create", "auditor", "--auditor")
-        ).strip()
-        recorder = Recorder(directory, config["gateway_urls"], api_keys, {})
-        models = await fetch_json(recorder, 0, "/v1/models")
-        recorder.model_ids |= {
-            "second" if item["id"] == "second" else "shipped": item["model_id"]
-            for item in models["data"]
-        }
-        await cluster.run_admin_command(
-            "key", "default-model", "local", recorder.model_ids["shipped"]
-        )
+        recorder = Recorder(directory, json.loads((cluster.directory / "cluster.json").read_text()))
+        auditor_key = await create_tenants(cluster, recorder, options.name)
+        print(f"{time.strftime('%T')} the load starts", flush=True)
         workload = Workload(recorder, options.seed)
         memory_task = asyncio.create_task(sample_memory(cluster, recorder))
         await run_scenario(cluster, recorder, workload, options)
@@ -282,51 +148,18 @@ async def run_trial(options, directory):
         ):
             await asyncio.sleep(1)
         await asyncio.sleep(2)  # A backfill ends with a restart.
-        unready = await wait_until_ready(recorder, 90)
-        unready += filter(cluster.is_backfilling, cluster.ledger_gateways)
-        if unready:
-            raise RuntimeError(f"C23: gateways {unready} are unready 90 s after the last fault")
-        while workload.tasks:
-            await asyncio.gather(*workload.tasks)
-        await read_final_states(recorder, directory)
-        await asyncio.sleep(3)
-        summary = {
-            "tenant_ids": [key.split("_")[1] for key in api_keys],
-            "model_ids": recorder.model_ids,
-            "default_models": ["shipped", "second", "second"],
-            "dead_names": dead_names,
-            "usage": [
-                await fetch_json(recorder, index, "/v1/usage", auditor_key)
-                for index in range(options.gateways)
-            ],
-            "is_upgrade": bool(old_program),
-            "log_events": Counter(
-                {
-                    event: sum(
-                        cluster.read_log(name).count(event) for name in cluster.operator_names
-                    )
-                    for event in (*check.COVERAGE_EVENTS, *check.FAILURE_EVENTS)
-                }
-            ),
-            "status": await fetch_json(recorder, 0, "/v1/status"),
-        }
-        (directory / "summary.json").write_text(json.dumps(summary))
-        await recorder.close()
-        await asyncio.gather(
-            *(
-                run_venire(
-                    "export",
-                    "--url",
-                    url,
-                    "--output",
-                    directory / f"export-{index}",
-                    "--auditor-key",
-                    auditor_key,
-                )
-                for index, url in enumerate(recorder.urls)
-            )
+        if names := list(filter(cluster.is_backfilling, cluster.ledger_gateways)):
+            raise RuntimeError(f"C23: {names} still backfill 90 s after the last fault")
+        await finish_record(
+            cluster,
+            recorder,
+            workload,
+            auditor_key,
+            dead_names=dead_names,
+            is_upgrade=bool(old_program),
+            is_secondary=False,
+            log_events=cluster.count_log_events(cluster.operator_names),
         )
-        shutil.copy(cluster.directory / "genesis.json", directory)
     finally:
         await cluster.run_command("down", is_checked=False)
         for path in (
@@ -339,19 +172,13 @@ async def run_trial(options, directory):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output", type=Path, help="A new directory for the record.")
-    for name, default in (
-        ("gateways", 3),
-        ("nodes", 40),
-        ("duration", 120),
-        ("rate", 60),
-        ("seed", 1),
-        ("checkpoint-interval", 4096),
-        ("prune-age", 0),
-    ):
+    add_load_options(parser)
+    parser.set_defaults(name="tenant", secondary=False)
+    for name, default in (("gateways", 3), ("checkpoint-interval", 4096), ("segment-ms", 0)):
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--strategy", default="mixed")
     parser.add_argument("--upgrade-from", metavar="VENIRE", help="The previous release's program.")
+    parser.add_argument("--spare", nargs="+", default=(), help="Processes that no fault ends.")
     parser.add_argument("--keep-data", action="store_true")
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument(
@@ -367,7 +194,7 @@ def main():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     options.output.mkdir(parents=True)
     asyncio.run(run_trial(options, options.output.resolve()))
-    return check.check_directory(options.output.resolve())
+    return 0 if options.no_check else check.check_directory(options.output.resolve())
 
 
 if __name__ == "__main__":
