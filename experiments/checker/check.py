@@ -492,7 +492,7 @@ def check_public_log(directory, reply_paths, *, is_secondary):
         for path in directory.glob(f"export-*/{kind}/*.jsonl"):
             for row in read_rows(path):
                 number = row["header"]["round"] if kind == "rounds" else row["epoch"]
-                if rows.setdefault(number, row) != row:
+                if rows.setdefault(number, digest := hash(repr(row))) != digest:
                     violations["C17: the exports differ"].append((kind, number))
         if not rows:
             violations["C17: the exports are empty"].append(kind)

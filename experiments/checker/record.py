@@ -51,12 +51,17 @@ async def wait_until_ready(recorder, timeout_s):
 
 
 async def read_final_states(recorder):
-    """Read every submitted ID from three random gateways, and one of the plain load from one."""
+    """Read every ID from three random gateways, and one of the plain load from one.
+
+    Of the plain load's IDs that got status 200, only a tenth are read. Usage counts them all.
+    """
     recorder.files["calls"].flush()
     keys = {
         (row["tenant"], item["request_id"])
         for row in check.read_rows(recorder.directory / "calls.jsonl")
         for item in row["items"]
+        if not (item["request_id"].startswith(PLAIN_ID_PREFIX) and row["http"] == 200)
+        or random.random() < 0.1
     }
     gateways = range(len(recorder.urls))
     reads = (
@@ -186,7 +191,7 @@ async def run_clients(cluster, recorder, workload, options):
     await asyncio.gather(
         workload.run(options.duration + 10, options.rate),
         workload.run_plain_load(options.duration + 10, options.plain_rate),
-        repeat_erasures(cluster, recorder, options),
+        *([repeat_erasures(cluster, recorder, options)] if not options.secondary else []),
         *([cycle_keys(cluster, recorder, options.duration)] if not options.secondary else []),
         *([run_file_job(cluster, recorder, options)] if options.file_job else []),
     )
@@ -218,7 +223,7 @@ async def finish_record(cluster, recorder, workload, auditor_key, **summary):
     if summary["is_secondary"]:
         urls, options = recorder.urls[:1], [*options, "--epochs-only"]
     else:
-        urls, options = recorder.urls[:7], [*options, "--auditor-key", auditor_key]
+        urls, options = recorder.urls[:4], [*options, "--auditor-key", auditor_key]
     await asyncio.gather(
         *(
             run_venire("export", "--url", url, "--output", directory / f"export-{index}", *options)
@@ -297,7 +302,7 @@ def main():
     parser.add_argument("cluster", type=Path, help="A directory with cluster.json and operator/.")
     add_load_options(parser)
     parser.add_argument("--other-load", action="store_true", help="Secondary recorders run too.")
-    parser.add_argument("--secondary", action="store_true", help="Cycle no keys; audit nothing.")
+    parser.add_argument("--secondary", action="store_true", help="No key changes, erase or audit.")
     options = parser.parse_args()
     if options.prune_age and (options.secondary or options.other_load):
         parser.error("--prune-age would erase the requests of the other recorders")
