@@ -7,6 +7,7 @@ import tempfile
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Final, NamedTuple
 from weakref import WeakKeyDictionary
@@ -112,12 +113,9 @@ class StoredTable:
             self.descriptor = retain_descriptor(self, file)
 
     def __getitem__(self, indices: Tensor) -> Tensor:
-        size_bytes = self._row_size_bytes
+        read_row = partial(os.pread, self.descriptor, self._row_size_bytes)
         try:
-            rows = [
-                os.pread(self.descriptor, size_bytes, index * size_bytes)
-                for index in indices.tolist()
-            ]
+            rows = list(map(read_row, (indices * self._row_size_bytes).tolist()))
         except OSError as error:
             raise CorruptSegmentError(f"cannot read a row of a table: {error.strerror}") from error
         if list(map(xxh3_64_intdigest, rows)) != self._checksums[indices].tolist():

@@ -77,6 +77,24 @@ class Backend(VectorBuilder):
             totals = list(map(self.accumulate_dot, totals, activations, weights))
         return totals
 
+    def saturate_int16(self, vector: ir.Value, max_magnitude: int) -> ir.Value:
+        name, lane_count = self.pack_intrinsic_name, vector.type.count
+        if name is None or lane_count != SHORT_LANE_COUNT:
+            return super().saturate_int16(vector, max_magnitude)
+        result_type = ir.VectorType(INT16, 2 * self.register_lane_count)
+        pack_registers = partial(self.call_intrinsic, name.replace("sswb", "ssdw"), result_type)
+        halves = (
+            self.shuffle_lanes(vector, vector, range(start, start + LANE_COUNT))
+            for start in (0, LANE_COUNT)
+        )
+        packed = self.map_registers(pack_registers, self.register_lane_count, *halves)
+        # Each 128-bit block now holds four lanes of each half.
+        words = self.cast_lanes(packed, INT64)
+        narrowed = self.cast_lanes(
+            self.shuffle_lanes(words, words, (0, 2, 4, 6, 1, 3, 5, 7)), INT16
+        )
+        return self.clamp_vector(narrowed, -max_magnitude, max_magnitude)
+
     def narrow_levels(self, vector: ir.Value) -> ir.Value:
         """Convert int16 lanes to words of `group_size` operands."""
         return self.cast_lanes(self.resize_lanes(vector, ir.IntType(32 // self.group_size)), INT32)

@@ -9,6 +9,7 @@ from numba import types
 from venire.model.kernels import matrices, quantization, states
 from venire.model.kernels.backends import Backend
 from venire.model.kernels.compiler import compile_function, define_inner_function, define_subroutine
+from venire.model.kernels.states import CHUNK_ROW_COUNT
 from venire.model.kernels.vectors import WORD_SIZE_BYTES
 from venire.model.tensors import Tensor
 from venire.model.transformer.architecture import WIDTH_MULTIPLE
@@ -22,6 +23,8 @@ class Dimensions(NamedTuple):
     token_size_bytes: int
     # Consecutive sequences with at most this many tokens are the rows of one product.
     max_stack_row_count: int
+    # 1 if the head reads only the first token of each sequence.
+    is_first_pooled: int
 
 
 class Embedding(NamedTuple):
@@ -35,7 +38,7 @@ class Embedding(NamedTuple):
 class Buffers(NamedTuple):
     """The addresses of the buffers of `EncoderConfig.compute_scratch_sizes`.
 
-    The first two have the rows of all sequences, and the others those of one stack.
+    The first has the rows of all sequences, and the others those of one stack.
     """
 
     activation: int
@@ -67,11 +70,10 @@ class PackedBlock(NamedTuple):
     norm: int
 
 
-# The passes over this many rows follow each other while the rows are in the L1 cache.
-CHUNK_ROW_COUNT: Final = 4
 TABLE: Final = types.Array(types.int64, 2, "C")
 WORDS: Final = types.Array(types.int8, 2, "C", readonly=True)
 MULTIPLIERS: Final = types.Array(types.uint16, 1, "C")
+SUMS: Final = types.Array(types.int32, 2, "C")
 INDICES: Final = types.Array(types.int64, 1, "C")
 
 
@@ -80,7 +82,6 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
     """Return the result of `compile_function`."""
     add_values = define_subroutine(states.add_values, backend)
     add_position_bias = define_subroutine(quantization.add_position_bias, backend)
-    add_residuals = define_subroutine(states.add_residuals, backend)
     apply_gelu = define_subroutine(
         quantization.apply_gelu if version == 1 else quantization.apply_rotated_gelu, backend
     )
@@ -92,6 +93,7 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
     multiply_to_int16 = define_subroutine(matrices.multiply_to_int16, backend)
     multiply_to_int32 = define_subroutine(matrices.multiply_to_int32, backend)
     normalize_tokens = define_subroutine(states.normalize_tokens, backend)
+    normalize_updates = define_subroutine(states.normalize_updates, backend)
     pack_keys = define_subroutine(matrices.pack_keys, backend)
     pack_values = define_subroutine(matrices.pack_values, backend)
     quantize_keys = define_subroutine(quantization.quantize_columns, backend)
@@ -109,7 +111,7 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
         dimensions: Dimensions, blocks: Tensor, buffers: Buffers, row_starts: Tensor
     ) -> None:
         """Update the state of one stack."""
-        channel_count, width, head_width, max_token_count, _, _ = dimensions
+        channel_count, width, head_width, max_token_count, _, _, _ = dimensions
         updates, expanded, sequence_count = buffers.updates, buffers.expanded, len(row_starts) - 1
 
         def apply_attention(
@@ -172,7 +174,7 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
             for first in range(0, sequence_count, step):
                 first_row = row_starts[first]
                 row_count = row_starts[first + step] - first_row
-                state = buffers.state + 2 * width * first_row
+                state = buffers.state + 2 * width * (first_row - row_starts[0])
                 count = 1 if is_first_only else row_count
                 input_count = row_count if gains else count
                 quantize_rows(state, width, input_count, width, operands, parameters)
@@ -200,24 +202,26 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
                 multiply_to_int32(*left, project, inner_width, width, updates, width)
                 for row in range(0, count, CHUNK_ROW_COUNT):
                     chunk = updates + 4 * width * row, min(count - row, CHUNK_ROW_COUNT), width
-                    add_residuals(*chunk, residual_gains, state + 2 * width * row)
-                    normalize_tokens(*chunk, channel_count, norm, state + 2 * width * row)
+                    row_state = state + 2 * width * row
+                    normalize_updates(residual_gains, *chunk, channel_count, norm, row_state)
 
     def run_stacks(
         dimensions: Dimensions,
         blocks: Tensor,
         buffers: Buffers,
         row_starts: Tensor,
+        pooled: Tensor,
         embedding: Embedding,
         words: Tensor,
         multipliers: Tensor,
         indices: Tensor,
     ) -> None:
-        """Replace `activation`, and leave the final `state`. A row of `blocks` is a `PackedBlock`.
+        """Replace `activation`, or add the result of `pool_state` to `pooled` if that has rows.
 
-        Sequence `i` has the rows from `row_starts[i]` to `row_starts[i + 1]`. If `words` has rows,
-        the input is tokens instead. `indices` then has each sequence's first position of the second
-        type, followed by each token's index into `words` and `multipliers`.
+        A row of `blocks` is a `PackedBlock`. Sequence `i` has the rows from `row_starts[i]` to
+        `row_starts[i + 1]`. If `words` has rows, the input is tokens instead. `indices` then has
+        each sequence's first position of the second type, followed by each token's index into
+        `words` and `multipliers`.
         """
         width, first, sequence_count = dimensions.state_width, 0, len(row_starts) - 1
         while first < sequence_count:
@@ -225,7 +229,7 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
             max_end_row = first_row + dimensions.max_stack_row_count
             while end < sequence_count and row_starts[end + 1] <= max_end_row:
                 end += 1
-            state, row_count = buffers.state + 2 * width * first_row, row_starts[end] - first_row
+            state, row_count = buffers.state, row_starts[end] - first_row
             activation = buffers.activation + dimensions.token_size_bytes * first_row
             if len(words) == 0:
                 decode_state(activation, row_count, width, state)
@@ -239,16 +243,23 @@ def compile_encoder_kernel(backend: type[Backend], version: int) -> Any:
                     if position >= indices[index]:
                         add_values(embedding.second_type, width, values)
                     shape = 1, width, dimensions.channel_count
-                    normalize_tokens(
-                        values, *shape, embedding.norm, buffers.state + 2 * width * row
-                    )
+                    row_state = state + 2 * width * (row - first_row)
+                    normalize_tokens(values, *shape, embedding.norm, row_state)
             run_blocks(dimensions, blocks, buffers, row_starts[first : end + 1])
-            encode_state(state, row_count, width, activation)
+            if len(pooled) == 0:
+                encode_state(state, row_count, width, activation)
+            for index in range(first, end if len(pooled) else first):
+                start = row_starts[index]
+                stop = start + 1 if dimensions.is_first_pooled else row_starts[index + 1]
+                for row in range(start, stop):
+                    sums_index = index if len(pooled) == sequence_count else row
+                    sums = np.int64(pooled.ctypes.data) + 4 * width * sums_index
+                    add_values(state + 2 * width * (row - first_row), width, sums)
             first = end
 
     dimensions_type, buffers_type, embedding_type = (
         types.NamedUniTuple(types.int64, len(record._fields), record)
         for record in (Dimensions, Buffers, Embedding)
     )
-    argument_types = dimensions_type, TABLE, buffers_type, INDICES, embedding_type
+    argument_types = dimensions_type, TABLE, buffers_type, INDICES, SUMS, embedding_type
     return compile_function(run_stacks, *argument_types, WORDS, MULTIPLIERS, INDICES)

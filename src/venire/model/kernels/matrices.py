@@ -165,7 +165,7 @@ class _Tile:
 
     def store_outputs(self, column: ir.Value, output_type: ir.Type) -> None:
         backend, builder, product = self._backend, self._backend.builder, self._product
-        size_bytes = output_type.width // 8
+        size_bytes, count = output_type.width // 8, backend.panel_vector_count
         outputs = backend.offset_pointer(product.outputs, column, LANE_COUNT * size_bytes)
         multipliers, biases = self._load_header(1), self._load_header(2)
         for row, totals in zip(self._rows, self._totals, strict=True):
@@ -176,12 +176,12 @@ class _Tile:
                     builder.mul(self._load_parameter(row, 0), multiplier),
                 )
                 vectors.append(builder.add(backend.multiply_high(*factors), bias))
-            result = backend.concatenate_vectors(vectors)
-            if output_type == INT16:
-                result = backend.saturate_int16(result, MAX_VALUE)
-            backend.store_value(
-                result, backend.select_row(outputs, row, product.output_stride, size_bytes)
-            )
+            address = backend.select_row(outputs, row, product.output_stride, size_bytes)
+            for index in range(len(self._panels)):
+                result = backend.concatenate_vectors(vectors[index * count : (index + 1) * count])
+                if output_type == INT16:
+                    result = backend.saturate_int16(result, MAX_VALUE)
+                backend.store_vector(result, address, index)
 
     def _load_header(self, header_index: int) -> list[ir.Value]:
         count = self._backend.panel_vector_count

@@ -215,18 +215,9 @@ def _emit_column_quantization(
             else builder.add(lowest, builder.lshr(builder.sub(highest, lowest), SHORT_VECTOR(1)))
         )
         backend.store_vector(center, centers, index)
-        column_scales = backend.offset_pointer(scales, index)
         distances = builder.sub(highest, center), builder.sub(center, lowest)
-        backend.store_value(backend.call_generic("smax", *distances), column_scales)
-        reciprocals = backend.allocate_vectors(1)
-        with backend.emit_loop(SHORT_LANE_COUNT) as lane:
-            half_range = backend.load_value(backend.offset_pointer(column_scales, lane, 2), INT16)
-            results = _compute_scale(backend, builder.zext(half_range, INT32))
-            for result, buffer in zip(results, (reciprocals, column_scales), strict=True):
-                backend.store_value(
-                    builder.trunc(result, INT16), backend.offset_pointer(buffer, lane, 2)
-                )
-        factors = backend.load_value(reciprocals, SHORT_VECTOR)
+        factors, column_scales = _compute_scales(backend, backend.call_generic("smax", *distances))
+        backend.store_vector(column_scales, scales, index)
         with backend.emit_loop(row_count) as row_index:
             address = backend.select_row(column, row_index, stride, 2)
             vector = builder.sub(backend.load_value(address, SHORT_VECTOR), center)
@@ -294,6 +285,18 @@ def _compute_scale(backend: Backend, half_range: ir.Value) -> tuple[ir.Value, ir
     )
     reciprocal = backend.builder.udiv(INT32(constants.RECIPROCAL_NUMERATOR), divisor)
     return reciprocal, backend.divide_rounded(constants.SCALE_NUMERATOR, reciprocal)
+
+
+def _compute_scales(backend: Backend, half_ranges: ir.Value) -> tuple[ir.Value, ir.Value]:
+    """Return the results of `_compute_scale` for int16 lanes."""
+    builder, bit_count = backend.builder, MAX_FRACTION.bit_length()
+    divisors = backend.call_generic("smax", half_ranges, constants.MIN_HALF_RANGE)
+    divisors = backend.resize_lanes(divisors, INT32)
+    reciprocals = backend.divide_lanes(constants.RECIPROCAL_NUMERATOR, divisors, bit_count)
+    halves = backend.shift_right(reciprocals, 1)
+    numerators = builder.add(halves, halves.type(constants.SCALE_NUMERATOR))
+    scales = backend.divide_lanes(numerators, reciprocals, bit_count)
+    return backend.resize_lanes(reciprocals, INT16), backend.resize_lanes(scales, INT16)
 
 
 def _create_gelu(backend: Backend, shift: ir.Value) -> Callable[..., ir.Value]:

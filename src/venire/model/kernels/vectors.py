@@ -188,17 +188,21 @@ class VectorBuilder:
         half = self.builder.lshr(divisor, divisor.type(1))
         return self.builder.udiv(self.builder.add(divisor.type(numerator), half), divisor)
 
-    def divide_lanes(self, numerator: int, divisors: ir.Value, bit_count: int) -> ir.Value:
+    def divide_lanes(
+        self, numerators: ir.Value | int, divisors: ir.Value, bit_count: int
+    ) -> ir.Value:
         """Return quotients below 2**`bit_count`. `divisors << bit_count` must be below 2**31.
 
         No CPU divides integer vectors, and this long division is faster than one for each lane.
         """
-        builder, remainders, signs = self.builder, VECTOR(numerator), VECTOR(0)
+        builder, lanes = self.builder, divisors.type
+        remainders = lanes(numerators) if isinstance(numerators, int) else numerators
+        signs = lanes(0)
         for bit_index in reversed(range(bit_count)):
-            differences = builder.sub(remainders, builder.shl(divisors, VECTOR(bit_index)))
+            differences = builder.sub(remainders, builder.shl(divisors, lanes(bit_index)))
             remainders = self.call_generic("umin", remainders, differences)
             signs = self.call_generic("fshl", signs, differences, 1)
-        return builder.xor(signs, VECTOR(2**bit_count - 1))
+        return builder.xor(signs, lanes(2**bit_count - 1))
 
     def compute_square_root(self, radicand: ir.Value, root_bit_count: int) -> ir.Value:
         """Return the integer square root of an int64, one bit at a time."""
@@ -241,6 +245,14 @@ class VectorBuilder:
 
     def compute_magnitude(self, vector: ir.Value) -> ir.Value:
         return self.call_generic("abs", vector, cgutils.false_bit)
+
+    def add_squares(self, totals: ir.Value, vector: ir.Value) -> ir.Value:
+        """Add the squares of both int32 lanes in each int64 lane of `vector`."""
+        builder, words = self.builder, self.cast_lanes(vector, INT64)
+        for half in (builder.shl(words, words.type(32)), words):
+            value = self.shift_right(half, 32)
+            totals = builder.add(totals, builder.mul(value, value))
+        return totals
 
     def sum_lanes(self, vector: ir.Value) -> ir.Value:
         return self.call_generic("vector.reduce.add", vector)

@@ -6,13 +6,19 @@ The bounds in `architecture` show that the kernels' narrower types hold the same
 
 import math
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 import numpy as np
 
 from venire.model.tensors import Tensor, multiply_matrices
 from venire.model.transformer import architecture as constants
-from venire.model.transformer.architecture import FRACTION_BITS, GAIN_BITS, MAX_FRACTION, MAX_VALUE
+from venire.model.transformer.architecture import (
+    FRACTION_BITS,
+    GAIN_BITS,
+    MAX_FRACTION,
+    MAX_VALUE,
+    EncoderConfig,
+)
 from venire.model.transformer.weights import EncoderWeights
 from venire.protocol.manifest import encode_logits
 from venire.protocol.output import EMBEDDING_SCALE
@@ -208,17 +214,22 @@ def decode_state(activation: bytes, token_size_bytes: int) -> Tensor:
     return saturate_values(shift_rounded(products, constants.LEVEL_BITS))
 
 
-def run_head(weights: EncoderWeights, state: Tensor, row_starts: Sequence[int]) -> list[bytes]:
-    """Return the encoded embedding or logits of each sequence that `row_starts` delimits."""
-    config, bounds = weights.config, list(pairwise(row_starts))
+def pool_state(config: EncoderConfig, state: Tensor) -> Tensor:
+    """Return the rows that the head reads of one sequence."""
+    if config.head_kind == "mean_embedding":
+        return np.asarray(state.sum(axis=0, keepdims=True))
+    return state if config.head_kind == "tokens" else state[:1]
+
+
+def run_head(weights: EncoderWeights, pooled: Tensor, token_counts: Sequence[int]) -> list[bytes]:
+    """Return each sequence's encoded embedding or logits, from their results of `pool_state`."""
+    config, pooled = weights.config, pooled.astype(np.int64)
     if config.head_kind == "tokens":
-        logits = _apply_dense(weights, "classifier", state.astype(np.int64)).astype(">i4")
+        logits = _apply_dense(weights, "classifier", pooled).astype(">i4")
+        bounds = pairwise(accumulate(token_counts, initial=0))
         return [logits[start:end].tobytes() for start, end in bounds]
     if config.head_kind == "mean_embedding":
-        sums = [state[start:end].sum(axis=0, dtype=np.int32) for start, end in bounds]
-        pooled = divide_rounded(np.array(sums, np.int64), np.diff(row_starts)[:, None])
-    else:
-        pooled = state[list(row_starts[:-1])].astype(np.int64)
+        pooled = divide_rounded(pooled, np.array(token_counts)[:, None])
     if not config.label_count:
         return encode_embeddings(apply_affine(weights, "output", pooled)[:, : config.channel_count])
     return [_classify_vector(weights, row) for row in pooled]
@@ -236,7 +247,8 @@ def _classify_vector(weights: EncoderWeights, pooled: Tensor) -> bytes:
 
 def encode_embeddings(values: Tensor) -> list[bytes]:
     # A norm has 8 fractional bits and is rounded up, so no value exceeds EMBEDDING_SCALE.
-    norms = np.array([[math.isqrt(int(row @ row) << 16) + 1] for row in values])
+    squares = np.vecdot(values, values).tolist()
+    norms = np.array([math.isqrt(square << 16) + 1 for square in squares])[:, None]
     units = divide_rounded(values * (EMBEDDING_SCALE << 8), norms).astype(">i2")
     return [row.tobytes() for row in units]
 

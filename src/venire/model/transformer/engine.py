@@ -75,8 +75,9 @@ def estimate_encoder_footprint(outline: Outline, config: EncoderConfig) -> Footp
 
 def _compute_scratch_size(config: EncoderConfig) -> int:
     token_count = count_call_tokens(config)
-    words_size = token_count * config.state_width
-    return lay_out_scratch(config, align_size(token_count), config.max_token_count)[-1] + words_size
+    # Each token has a word in the first stage, and with a head of tokens an int32 row in the last.
+    rows_size = token_count * config.state_width * (4 if config.head_kind == "tokens" else 1)
+    return lay_out_scratch(config, align_size(token_count), config.max_token_count)[-1] + rows_size
 
 
 def _list_segment_tensors(outline: Outline, config: EncoderConfig) -> list[list[str]]:

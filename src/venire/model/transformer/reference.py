@@ -44,8 +44,9 @@ class ReferenceEncoder:
         self._segment_blocks = weights.config.list_segment_blocks()
 
     def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
-        run_request = self._run_windows if self._manifest.has_windows else self._run_plain_text
-        requests = [run_request(segment_index, data) for data in inputs]
+        if not self._manifest.has_windows:
+            return self._run_plain_texts(segment_index, inputs)
+        requests = [self._run_windows(segment_index, data) for data in inputs]
         outputs = [b""] * len(inputs)
         results: dict[int, bytes | None] = dict.fromkeys(range(len(inputs)))
         while results:
@@ -63,20 +64,28 @@ class ReferenceEncoder:
                 results.update(zip(sources, states, strict=True))
         return outputs
 
-    def _run_plain_text(self, segment_index: int, data: bytes) -> _Request:
+    def _run_plain_texts(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
         """A text of too many tokens is not computed: its activations and output are their count."""
-        config = self._weights.config
-        if segment_index == 0:
-            token_ids = self._tokenizer.encode_text(data)
-            if len(token_ids) > config.max_token_count:
-                return len(token_ids).to_bytes(TOKEN_COUNT_SIZE_BYTES)
-            return (yield 0, TokenSequence(token_ids))
-        is_last = segment_index == LAST_INDEX
-        if len(data) == TOKEN_COUNT_SIZE_BYTES:
-            return resize_data(data, self._manifest.output_size_bytes) if is_last else data
-        output = yield segment_index, data
-        token_count = len(data) // config.token_size_bytes
-        return token_count.to_bytes(TOKEN_COUNT_SIZE_BYTES) + output if is_last else output
+        config, outputs, sources = self._weights.config, list(inputs), dict[int, StageSource]()
+        for index, data in enumerate(inputs):
+            if segment_index:
+                if len(data) != TOKEN_COUNT_SIZE_BYTES:
+                    sources[index] = data
+            elif len(token_ids := self._tokenizer.encode_text(data)) > config.max_token_count:
+                outputs[index] = len(token_ids).to_bytes(TOKEN_COUNT_SIZE_BYTES)
+            else:
+                sources[index] = TokenSequence(token_ids)
+        results = self._run_stage(segment_index, list(sources.values())) if sources else []
+        for index, output in zip(sources, results, strict=True):
+            outputs[index] = output
+        if segment_index < LAST_INDEX:
+            return outputs
+        return [
+            (len(inputs[index]) // config.token_size_bytes).to_bytes(TOKEN_COUNT_SIZE_BYTES) + data
+            if index in sources
+            else resize_data(data, self._manifest.output_size_bytes)
+            for index, data in enumerate(outputs)
+        ]
 
     def _run_windows(self, segment_index: int, data: bytes) -> _Request:
         config = self._weights.config
@@ -123,7 +132,8 @@ class ReferenceEncoder:
         for block_index in self._segment_blocks[stage_index]:
             state = arithmetic.run_block(weights, block_index, state)
         if stage_index == LAST_INDEX:
-            return arithmetic.run_head(weights, state, [0, len(state)])[0]
+            pooled = arithmetic.pool_state(weights.config, state)
+            return arithmetic.run_head(weights, pooled, [len(state)])[0]
         return arithmetic.encode_state(state)
 
 

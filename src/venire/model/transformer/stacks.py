@@ -3,7 +3,7 @@
 import ctypes
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, count, pairwise
 from typing import Final, cast
 
 import numpy as np
@@ -21,7 +21,8 @@ from venire.model.transformer.windows import TokenSequence
 
 # Sequences share one pass over the weights up to this many tokens. More gain nothing, and the
 # operands of a product would leave the L2 cache: journal/model-families.md.
-MAX_STACK_TOKEN_COUNT: Final = 256
+MAX_STACK_TOKEN_COUNT: Final = 384
+_NO_SUMS: Final = np.empty((0, 0), np.int32)
 _NO_TOKENS: Final = np.empty((0, 0), np.int8), np.empty(0, np.uint16), np.empty(0, np.int64)
 
 
@@ -41,6 +42,7 @@ class StackRunner:
             config.max_token_count,
             config.token_size_bytes,
             min(MAX_STACK_TOKEN_COUNT, config.max_token_count),
+            config.head_kind not in ("mean_embedding", "tokens"),
         )
         addresses = (
             packed.tensors[name].ctypes.data if name in packed.tensors else 0
@@ -68,6 +70,7 @@ class StackRunner:
         dimensions, token_counts = self._dimensions, self._count_tokens(sources)
         row_starts = list(accumulate(token_counts, initial=0))
         row_count, has_tokens = row_starts[-1], not isinstance(sources[0], bytes)
+        tokens = _NO_TOKENS
         if has_tokens:
             tokens = self._gather_tokens(cast("Sequence[TokenSequence]", sources))
         # Rounding makes the layouts few.
@@ -79,32 +82,32 @@ class StackRunner:
         start = align_size(origin := ctypes.addressof(ctypes.c_char.from_buffer(scratch.data)))
         buffers = Buffers(*[start + offset for offset in offsets])
         activations, size = scratch.data[buffers.activation - origin :], dimensions.token_size_bytes
-        arguments = dimensions, blocks, buffers, np.array(row_starts)
-        if has_tokens:
-            self._run_kernel(*arguments, self._embedding, *tokens)
-        else:
+        pooled = _NO_SUMS
+        if has_head:
+            sum_count = row_count if self._config.head_kind == "tokens" else len(sources)
+            pooled = np.zeros((sum_count, dimensions.state_width), np.int32)
+        if not has_tokens:
             for first, source in zip(row_starts, sources, strict=False):
                 activations[first * size : first * size + len(source)] = source  # type: ignore[assignment]
-            self._run_kernel(*arguments, self._embedding, *_NO_TOKENS)
-        if not has_head:
-            return [
-                bytes(activations[first * size : end * size]) for first, end in pairwise(row_starts)
-            ]
-        shape = row_count, dimensions.state_width
-        state: Tensor = np.ndarray(shape, np.int16, scratch, buffers.state - origin)
-        return arithmetic.run_head(self._weights, state, row_starts)
+        arguments = dimensions, blocks, buffers, np.array(row_starts), pooled, self._embedding
+        self._run_kernel(*arguments, *tokens)
+        if has_head:
+            return arithmetic.run_head(self._weights, pooled, token_counts)
+        return [
+            bytes(activations[first * size : end * size]) for first, end in pairwise(row_starts)
+        ]
 
     def _gather_tokens(self, sequences: Sequence[TokenSequence]) -> tuple[Tensor, Tensor, Tensor]:
         """Return the kernel's `words`, `multipliers` and `indices`."""
         tensors = self._weights.tensors
-        rows: dict[int, int] = {}
-        indices = [rows.setdefault(key, len(rows)) for item in sequences for key in item.token_ids]
-        distinct_ids = np.array(list(rows))
+        token_ids = list(chain.from_iterable([item.token_ids for item in sequences]))
+        rows = dict(zip(set(token_ids), count()))
+        distinct_ids = np.fromiter(rows, np.int64)
         second_starts = [MAX_TOKEN_COUNT if start is None else start for _, start in sequences]
         return (
             np.ascontiguousarray(tensors["words"][distinct_ids]),
             tensors["word_multipliers"].take(distinct_ids),
-            np.array([*second_starts, *indices]),
+            np.fromiter(chain(second_starts, map(rows.__getitem__, token_ids)), np.int64),
         )
 
     def _count_tokens(self, sources: Sequence[StageSource]) -> list[int]:
@@ -157,7 +160,7 @@ def count_call_tokens(config: EncoderConfig) -> int:
 
     With more, a node would need more memory than that of release 0.4.0.
     """
-    return 7 * config.max_token_count // 4
+    return (7 if config.head_kind == "tokens" else 16) * config.max_token_count // 4
 
 
 def align_size(size: int) -> int:
@@ -167,6 +170,8 @@ def align_size(size: int) -> int:
 @lru_cache(256)
 def lay_out_scratch(config: EncoderConfig, row_count: int, stack_row_count: int) -> list[int]:
     """Return the offset of each buffer, followed by the total size."""
-    sizes, all_sizes = map(config.compute_scratch_sizes, (stack_row_count, row_count))
-    sizes |= {name: all_sizes[name] for name in ("activation", "state")}
+    sizes = config.compute_scratch_sizes(stack_row_count)
+    sizes["activation"] = row_count * config.token_size_bytes
+    # A block has consumed `expanded` when it writes `updates`, so they share their cache lines.
+    sizes |= {"updates": 0, "expanded": max(sizes["updates"], sizes["expanded"])}
     return list(accumulate((align_size(sizes[name]) for name in Buffers._fields), initial=0))

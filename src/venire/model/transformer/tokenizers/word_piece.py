@@ -3,7 +3,9 @@
 import re
 import sys
 from collections.abc import Iterator, Sequence
-from typing import Final
+from itertools import compress, count, repeat
+from operator import is_
+from typing import Any, Final
 
 from venire.model.transformer.tokenizers.base import Piece, Tokenizer, escape_literals
 from venire.model.transformer.tokenizers.tables import MAX_WORD_LENGTH, TokenizerTables
@@ -19,6 +21,8 @@ class WordPieceTokenizer(Tokenizer):
             for token, index in self._token_ids.items()
             if token.startswith(CONTINUATION_PREFIX)
         }
+        for token in [token for token in self._token_ids if len(token) > MAX_WORD_LENGTH]:
+            del self._token_ids[token]
         self._max_continuation_length = max(map(len, self._continuation_ids), default=0)
         self._deleted_pattern = re.compile(f"[^{_format_complement(tables.deleted_ranges)}]")
         self._replacements = tables.replacements
@@ -30,13 +34,15 @@ class WordPieceTokenizer(Tokenizer):
         return self._deleted_pattern.sub("", text).translate(self._replacements)
 
     def _list_token_ids(self, text: str) -> list[int]:
-        token_ids, get_id = [], self._token_ids.get
-        for word in self._word_pattern.findall(text):
-            if (token_id := get_id(word)) is not None and len(word) <= MAX_WORD_LENGTH:
-                token_ids.append(token_id)
-            else:
-                token_ids += [piece[0] for piece in self._split_word(word, 0, len(word))]
-        return token_ids
+        words = self._word_pattern.findall(text)
+        word_ids, token_ids, start = list(map(self._token_ids.get, words)), list[Any](), 0
+        for index in compress(count(), map(is_, word_ids, repeat(None))):
+            token_ids += word_ids[start:index]
+            token_ids += [
+                piece[0] for piece in self._split_word(words[index], 0, len(words[index]))
+            ]
+            start = index + 1
+        return token_ids + word_ids[start:]
 
     def _encode_words(self, text: str) -> Iterator[list[Piece]]:
         return (self._split_word(text, *item.span()) for item in self._word_pattern.finditer(text))
