@@ -143,6 +143,6 @@ def test_ingesting_deleted_files_fails(store):
 
 
 def test_failed_staging_leaves_no_file(store, directory):
-    with pytest.raises(ValueError):
+    with pytest.raises(TypeError):
         store.stage_rows({b"e": b"value", b"y": object()})
     assert list((directory / "staging").iterdir()) == []

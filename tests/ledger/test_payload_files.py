@@ -109,6 +109,23 @@ async def test_writes_during_moves_and_crashes_at_any_step_lose_and_keep_nothing
     assert list(directory.glob("payloads/*"))
 
 
+async def test_ingested_payloads_become_files_without_a_move(tmp_path):
+    """Only those that precede a stored payload become rows."""
+    with closing(RocksStore(tmp_path)) as store:
+        store.write(build_rows([0, 2]))
+        await store.move_payloads()
+        for numbers in (range(3, 15), range(15, 18), [1]):
+            store.ingest_rows(store.stage_rows(build_rows(numbers)))
+        assert dict(store._scan_rows(b"y", b"z")) == build_rows([1])
+        assert len(list(tmp_path.glob("payloads/*"))) == 4
+    with closing(RocksStore(tmp_path)) as store:
+        assert read_rows(store) == build_rows(range(18))
+        store.write({encode_key(4): None} | build_rows([18]))
+        await store.purge_in_thread()
+        assert read_rows(store) == build_rows({*range(19)} - {4})
+    assert build_rows([4])[encode_key(4)] not in read_all_files(tmp_path)
+
+
 async def test_scan_that_spans_a_purge_reports_no_corruption(tmp_path):
     rows = build_rows(range(24))
     with closing(RocksStore(tmp_path)) as store:

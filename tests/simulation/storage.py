@@ -32,6 +32,9 @@ class DiskStore(MemoryStore):
         self.begin_operation()
         super().write(rows)
 
+    async def wait_for_move(self):
+        pass
+
     def discard_rows(self, rows):
         pass
 

@@ -64,31 +64,37 @@ def compute_changes_hash(
     )
 
 
-def is_authentic_round(
-    stored: StoredRound, entries: Sequence[LoggedEntry], previous: Header, lagged_signature: bytes
-) -> bool:
-    """Return whether `stored.header` follows `previous` and covers all but the payloads."""
-    header = stored.header
-    log_hash = header.log_hash
-    if header.rules_version == 1:
-        changes_hash = compute_changes_hash(
+def has_authentic_changes(stored: StoredRound, lagged_signature: bytes) -> bool:
+    """Return whether `stored.header` covers all but the entries and payloads."""
+    if stored.header.rules_version == 1:
+        return stored.header.changes_hash == compute_changes_hash(
             encoded_entries=tuple([entry.data for entry in stored.entries]),
             commitments=stored.commitments,
             outcome_leaves=stored.outcome_leaves,
             state_changes=stored.state_changes,
             lagged_signature=lagged_signature,
         )
-    elif stored.commitments or stored.outcome_leaves:
-        return False
-    else:
-        changes_hash = compute_effects_hash(stored.state_changes, lagged_signature)
+    return not (stored.commitments or stored.outcome_leaves) and (
+        stored.header.changes_hash == compute_effects_hash(stored.state_changes, lagged_signature)
+    )
+
+
+def has_authentic_entries(
+    stored: StoredRound, entries: Sequence[LoggedEntry], previous: Header
+) -> bool:
+    """Return whether `stored.header` follows `previous` and covers the decoded `entries`.
+
+    Under version 1, `has_authentic_changes` covers the entries.
+    """
+    header = stored.header
+    log_hash = header.log_hash
+    if header.rules_version > 1:
         log_hash = previous.log_hash
         for logged in entries:
             log_hash = logged.extend_log_hash(log_hash, previous.rules_version)
-    return (
-        (header.previous_hash, header.changes_hash, header.log_hash)
-        == (previous.compute_hash(), changes_hash, log_hash)
-    ) and [entry.position for entry in stored.entries] == [entry.position for entry in entries]
+    return (header.previous_hash, header.log_hash) == (previous.compute_hash(), log_hash) and [
+        entry.position for entry in stored.entries
+    ] == [entry.position for entry in entries]
 
 
 def read_lagged_signature(tables: Tables, round_number: int) -> bytes:

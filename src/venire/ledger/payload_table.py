@@ -2,7 +2,8 @@
 
 A row hides the file's payload of the same key, and an empty row marks a deletion. So a write
 touches no file, and is atomic with its round. A move first syncs the rows, then changes the files,
-then writes their indexes, and last deletes the rows. After a crash it is simply repeated.
+then writes their indexes, and last deletes the rows. After a crash it is simply repeated. A
+catch-up writes whole files instead, which the table adopts.
 
 Each file covers the keys after the previous file's *bound*, through its own.
 """
@@ -18,6 +19,7 @@ from pathlib import Path
 from typing import Final, NamedTuple, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from venire.files import create_directory, sync_directory
 from venire.ledger.payload_files import (
@@ -53,6 +55,8 @@ _FILES_PER_MOVE: Final = 32
 _PAYLOADS_PER_WINDOW: Final = 128
 # An index has about 100 kB.
 _CACHED_INDEX_COUNT: Final = 32
+
+_STAGED_INDEXES_NAME: Final = "payload-indexes"
 
 _INDEX_DECODER: Final = msgspec.msgpack.Decoder(FileIndex)
 _FILE_DECODER: Final = msgspec.msgpack.Decoder(tuple[bytes, int])
@@ -96,6 +100,37 @@ class _Budget:
             self._size_bytes += len(row[1])
             self._row_count += 1
         return taken
+
+
+def _split_files(rows: Rows) -> Iterator[dict[bytes, bytes]]:
+    return iter(lambda: _Budget().take_rows(rows), {})
+
+
+def stage_files(directory: Path, rows: Rows) -> None:
+    """Write new payloads, which come in key order, for `PayloadTable.adopt_files`."""
+    indexes = [
+        update_file(directory, FileIndex(number), {}, payloads)
+        for number, payloads in enumerate(_split_files(rows))
+    ]
+    (directory / _STAGED_INDEXES_NAME).write_bytes(msgspec.msgpack.encode(indexes))
+
+
+def _read_staged_indexes(directory: Path) -> list[FileIndex]:
+    path = directory / _STAGED_INDEXES_NAME
+    return msgspec.msgpack.decode(path.read_bytes(), type=list[FileIndex]) if path.exists() else []
+
+
+def read_staged_rows(directory: Path) -> Rows:
+    for index in _read_staged_indexes(directory):
+        yield from read_payloads(directory, index.number, index.iterate_locations())
+
+
+def _build_index_changes(
+    bound: bytes, index: FileIndex, *, is_deleted: bool = False
+) -> dict[bytes, bytes | None]:
+    file_key = _FILE_PREFIX + format_file_name(index.number).encode()
+    rows = {_INDEX_PREFIX + bound: index, file_key: (bound, index.size_bytes)}
+    return {key: None if is_deleted else msgspec.msgpack.encode(row) for key, row in rows.items()}
 
 
 class PayloadTable:
@@ -246,17 +281,15 @@ class PayloadTable:
         for change in changes:
             old_index, new_indexes = change.file_index, self._change_file(change)
             if old_index:
-                old_name = format_file_name(old_index.number)
-                move.index_changes[_INDEX_PREFIX + change.bound] = None
-                move.index_changes[_FILE_PREFIX + old_name.encode()] = None
+                move.index_changes.update(
+                    _build_index_changes(change.bound, old_index, is_deleted=True)
+                )
                 if old_index.number not in [index.number for index in new_indexes]:
-                    move.replaced_names.append(old_name)
+                    move.replaced_names.append(format_file_name(old_index.number))
             for index in new_indexes:
                 keeps_bound = index is new_indexes[-1] and not _is_full(index, change.bound)
                 bound = change.bound if keeps_bound else index.get_last_key()
-                file_key = _FILE_PREFIX + format_file_name(index.number).encode()
-                move.index_changes[_INDEX_PREFIX + bound] = msgspec.msgpack.encode(index)
-                move.index_changes[file_key] = msgspec.msgpack.encode((bound, index.size_bytes))
+                move.index_changes.update(_build_index_changes(bound, index))
         if self._next_number != first_number:
             sync_directory(self._directory)
         return move
@@ -282,16 +315,41 @@ class PayloadTable:
             ):
                 return [update_file(self._directory, index, kept, payloads)]
             payloads.update(row for row in self._scan_file(index, b"", END_KEY) if row[0] in kept)
-        remaining, indexes = iter(sorted(payloads.items())), []
-        while chunk := _Budget().take_rows(remaining):
-            indexes.append(self._create_file(chunk))
-        return indexes
+        return [
+            update_file(self._directory, FileIndex(self._reserve_number()), {}, chunk)
+            for chunk in _split_files(iter(sorted(payloads.items())))
+        ]
 
-    def _create_file(self, payloads: Mapping[bytes, bytes]) -> FileIndex:
-        index = FileIndex(self._next_number)
+    def _reserve_number(self) -> int:
         self._next_number += 1
-        self.unused_names.add(format_file_name(index.number))
-        return update_file(self._directory, index, {}, payloads)
+        self.unused_names.add(format_file_name(self._next_number - 1))
+        return self._next_number - 1
+
+    def adopt_files(self, directory: Path) -> Move | None:
+        """Append staged files, while no move runs. Return None if their keys are not the last."""
+        if not (indexes := _read_staged_indexes(directory)):
+            return None
+        start, stop = indexes[0].get_key(0), indexes[-1].get_last_key() + b"\x00"
+        bound, last_index = next(self._scan_indexes(start), (END_KEY, None))
+        if (
+            bound != END_KEY
+            or (last_index and last_index.get_last_key() >= start)
+            or next(self._scan_rows(start, stop), None)
+            or any(first < stop and start < end for first, end in self.deleted_ranges)
+        ):
+            return None
+        create_directory(self._directory, mode=0o700)
+        changes: dict[bytes, bytes | None] = {}
+        if last_index:
+            changes |= _build_index_changes(END_KEY, last_index, is_deleted=True)
+            changes |= _build_index_changes(last_index.get_last_key(), last_index)
+        for staged in indexes:
+            index = replace(staged, number=self._reserve_number())
+            path = directory / format_file_name(staged.number)
+            path.rename(self._directory / format_file_name(index.number))
+            changes |= _build_index_changes(index.get_last_key(), index)
+        sync_directory(self._directory)
+        return Move(changes, [], [], stop, is_beyond_files=True)
 
     def finish_move(self, move: Move) -> None:
         """Call this once `move.index_changes` are written."""

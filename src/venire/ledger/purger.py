@@ -37,7 +37,7 @@ class Purger:
     def __init__(self, table: PayloadTable, rows: RowOperations, errors: ErrorTranslator) -> None:
         self._table, self._rows, self._errors = table, rows, errors
         self._executor = ThreadPoolExecutor(1)
-        self._lock = asyncio.Lock()
+        self._lock, self._move_lock = asyncio.Lock(), asyncio.Lock()
         self._moved_key = PAYLOAD_PREFIX
         self._uncompacted_row_count = self._uncompacted_size_bytes = 0
 
@@ -49,6 +49,14 @@ class Purger:
         async with self._lock:
             await self._update_files()
             await self._compact_rows()
+
+    async def wait_for_move(self) -> None:
+        """No move runs from the return until the caller next suspends."""
+        async with self._move_lock:
+            pass
+
+    def is_moving(self) -> bool:
+        return self._move_lock.locked()
 
     def close(self) -> None:
         self._executor.shutdown()
@@ -80,15 +88,16 @@ class Purger:
             self._rows.sync()
             self._table.delete_unused_files()
 
-        try:
-            if move := await self._run_in_thread(change_files):
-                self._rows.write(move.index_changes)
-                self._table.finish_move(move)
-        except IncompletePurgeError:
-            await self._run_in_thread(delete_unused_files)
-            raise
-        if self._table.unused_names:
-            await self._run_in_thread(delete_unused_files)
+        async with self._move_lock:
+            try:
+                if move := await self._run_in_thread(change_files):
+                    self._rows.write(move.index_changes)
+                    self._table.finish_move(move)
+            except IncompletePurgeError:
+                await self._run_in_thread(delete_unused_files)
+                raise
+            if self._table.unused_names:
+                await self._run_in_thread(delete_unused_files)
         return move
 
     async def _delete_moved_rows(self, move: Move) -> None:

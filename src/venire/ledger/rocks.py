@@ -205,18 +205,26 @@ def _build_uncached_options() -> ReadOptions:
     return options
 
 
-def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | None]) -> Path:
+def _stage_rows(
+    staging_directory: Path, rows: Mapping[bytes, bytes | None], *, has_payload_files: bool = True
+) -> Path:
     staging_directory.mkdir(exist_ok=True)
     directory = Path(tempfile.mkdtemp(dir=staging_directory))
     with ExitStack() as cleanup, ErrorTranslator(directory, is_read_only=True):
         cleanup.callback(shutil.rmtree, directory, ignore_errors=True)
         for code, keys in groupby(sorted(rows), itemgetter(0)):
+            if code == PAYLOAD_PREFIX[0] and has_payload_files:
+                payload_table.stage_files(directory, ((key, rows[key] or b"") for key in keys))
+                continue
             # One file per table overlaps no stored file, so it needs no flush or compaction.
             name = _FAMILY_NAMES.get(bytes([code]), _DEFAULT_FAMILY_NAME)
             writer = SstFileWriter(_build_options(name, Cache(0)))
             writer.open(str(directory / f"{name}-{code}"))
             for key in keys:
-                writer[key] = rows[key]
+                if (row := rows[key]) is None:
+                    del writer[key]
+                else:
+                    writer[key] = row
             writer.finish()
         cleanup.pop_all()
     return directory
@@ -243,9 +251,7 @@ class RocksStore:
     def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
         """`is_read_only` opens a backup: it is not migrated, and no WAL may be truncated."""
         self._errors = ErrorTranslator(directory, is_read_only=is_read_only)
-        self.stage_rows: RowStager = partial(
-            _write_table_files, directory / _STAGING_DIRECTORY_NAME
-        )
+        self.stage_rows: RowStager = partial(_stage_rows, directory / _STAGING_DIRECTORY_NAME)
         self._executor, self._sync_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
         self._compaction_executor = ThreadPoolExecutor(1)
         self._directory = directory
@@ -416,11 +422,26 @@ class RocksStore:
     def ingest_rows(self, staged_rows: Path) -> None:
         """Durably add the result of `stage_rows`: first the entries, then what they refer to."""
         self._ingest_files(staged_rows)
+        with self._errors:
+            move = None if self._purger.is_moving() else self._payloads.adopt_files(staged_rows)
+            if move is None and (payloads := dict(payload_table.read_staged_rows(staged_rows))):
+                self._ingest_changes(payloads)
         count = self._progress.ingestion_count + 1
-        staged_count = self.stage_rows({continuity.INGESTION_COUNT_KEY: count.to_bytes(8)})
-        self._ingest_files(staged_count)
-        self.discard_rows(staged_count)
+        changes = {continuity.INGESTION_COUNT_KEY: count.to_bytes(8)}
+        self._ingest_changes(changes | (move.index_changes if move else {}))
         self._progress = self._progress._replace(ingestion_count=count)
+        if move:
+            self._payloads.finish_move(move)
+
+    def _ingest_changes(self, changes: Mapping[bytes, bytes | None]) -> None:
+        staging_directory = self._directory / _STAGING_DIRECTORY_NAME
+        directory = _stage_rows(staging_directory, changes, has_payload_files=False)
+        self._ingest_files(directory)
+        self.discard_rows(directory)
+
+    async def wait_for_move(self) -> None:
+        """An `ingest_rows` that directly follows need not write its payloads a second time."""
+        await self._purger.wait_for_move()
 
     def _ingest_files(self, directory: Path) -> None:
         all_paths, options = sorted(directory.iterdir()), IngestExternalFileOptions()

@@ -181,6 +181,10 @@ class CatchUp:
         if self._loop.time() > fetch.deadline_s:
             self._demote_peer(fetch, "its transfer is slow")
         fetch.round_numbers, fetch.deadline_s = fetch.round_numbers[: fetch.round_count], math.inf
+        # The peer's next fetch overlaps the verification of this one.
+        self._sources[fetch.peer_name].is_busy = False
+        if fetch.round_count:
+            self._start_fetches()
         receiver = self._receiver
         is_bulk = fetch.size_bytes >= _MIN_STAGED_SIZE_BYTES and not receiver.is_current()
         if result := await self._pool.submit(
@@ -196,7 +200,6 @@ class CatchUp:
         else:
             self._demote_peer(fetch, "it sent no validly signed rounds")
             self._fetches.remove(fetch)
-        self._sources[fetch.peer_name].is_busy = False
         self._start_fetches()
 
     def _discard_staged_rows(self, result: StagedRange | bool | None) -> None:
@@ -231,6 +234,8 @@ class CatchUp:
             await self._completion_event.wait()
             self._completion_event.clear()
             for fetch in sorted(self._fetches, key=lambda fetch: fetch.round_numbers.start):
+                if fetch.staged:
+                    await self._receiver.store.wait_for_move()
                 known_count = self._receiver.signed_header.round + 1 - fetch.round_numbers.start
                 if fetch.is_complete and known_count >= 0:
                     if known_count < fetch.round_count:

@@ -46,6 +46,9 @@ logger = logging.getLogger(__name__)
 
 # Building a transfer blocks the sender's loop, so each peer gets a bounded rate of them.
 _TRANSFER_INTERVAL_S: Final = 0.02
+# Rounds follow each other sooner while they take no more than this share of the loop.
+_MIN_ROUND_TRANSFER_INTERVAL_S: Final = 0.004
+_ROUND_TRANSFER_LOOP_SHARE: Final = 1 / 3
 # A receiver asks for nothing while it installs a range, and may use that time afterward.
 _TRANSFER_CREDIT_S: Final = 0.5
 # Replaying fewer rounds costs less than reloading the ledger.
@@ -329,7 +332,12 @@ class Replica(ABC):
         if isinstance(query, messages.FetchRounds):
             is_stored = query.first_round >= ledger.get_first_round()
             stop = min(query.last_round, signed_round) + 1 if is_stored else 0
+            start_s = time.monotonic()
             peer.send_message(build_transfer(ledger.tables, range(query.first_round, stop)))
+            interval_s = (time.monotonic() - start_s) / _ROUND_TRANSFER_LOOP_SHARE
+            peer.budget.next_transfer_s = due_s + min(
+                max(interval_s, _MIN_ROUND_TRANSFER_INTERVAL_S), _TRANSFER_INTERVAL_S
+            )
         else:
             peer.send_message(await serving.answer_query(ledger, self.key_set, signed_round, query))
         peer.is_transfer_pending = False

@@ -2,7 +2,6 @@
 
 import math
 import struct
-from collections import deque
 from collections.abc import Iterable, Sequence
 from typing import Any, Final, NamedTuple
 
@@ -66,12 +65,12 @@ def verify_later_rounds(
     rounds = decode_rounds(frames)
     if not rounds or (entries := _decode_entries(rounds)) is None:
         return False
-    first_rounds, count = rounds[:SIGNATURE_LAG_ROUND_COUNT], SIGNATURE_LAG_ROUND_COUNT
-    signatures = [stored.signature for stored in first_rounds]
+    count, signatures = SIGNATURE_LAG_ROUND_COUNT, [stored.signature for stored in rounds]
     # No later header covers the last signatures.
     pairs = [(stored.header.compute_hash(), stored.signature) for stored in rounds[-count:]]
     if not (
-        _is_chain(rounds[count:], entries[count:], first_rounds[-1].header, signatures)
+        _is_chain(rounds[1:], entries[1:], rounds[0].header)
+        and all(map(history.has_authentic_changes, rounds[count:], signatures))
         and bls.verify_each_signature(beacon_key, pairs)
     ):
         return False
@@ -91,8 +90,12 @@ def verify_first_rounds(frames: Sequence[bytes], tables: Tables, previous: Heade
         history.read_lagged_signature(tables, previous.round + 1 + offset)
         for offset in range(len(rounds))
     ]
-    entries = _decode_entries(rounds)
-    return entries is not None and _is_chain(rounds, entries, previous, signatures)
+    entries = _decode_entries(rounds[:1])
+    return (
+        entries is not None
+        and _is_chain(rounds[:1], entries, previous)
+        and all(map(history.has_authentic_changes, rounds, signatures))
+    )
 
 
 def _decode_entries(rounds: Sequence[StoredRound]) -> list[list[LoggedEntry]] | None:
@@ -103,19 +106,14 @@ def _decode_entries(rounds: Sequence[StoredRound]) -> list[list[LoggedEntry]] | 
 
 
 def _is_chain(
-    rounds: Sequence[StoredRound],
-    entries: Sequence[Sequence[LoggedEntry]],
-    previous: Header,
-    lagged_signatures: Iterable[bytes],
+    rounds: Sequence[StoredRound], entries: Sequence[Sequence[LoggedEntry]], previous: Header
 ) -> bool:
-    signatures = deque(lagged_signatures)
     for stored, logged_entries in zip(rounds, entries, strict=True):
         payloads = [entry.payload for entry in stored.entries]
         if not (
-            history.is_authentic_round(stored, logged_entries, previous, signatures.popleft())
+            history.has_authentic_entries(stored, logged_entries, previous)
             and all(map(is_authentic_payload, logged_entries, payloads))
         ):
             return False
         previous = stored.header
-        signatures.append(stored.signature)
     return True
