@@ -31,7 +31,7 @@ from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.config import GatewayConfig
-from venire.ledger.ledger import Ledger
+from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, Ledger
 from venire.ledger.rocks import RocksStore, link_store
 from venire.log.client import LogClient
 from venire.log.messages import MAX_WRITE_RECORD_COUNT
@@ -284,6 +284,7 @@ def write_history(
     is_roster_revoked=False,
     extra_key_count=0,
     small_tenant_count=0,
+    idle_hours=0,
 ):
     first_directory, *other_directories = (
         status.data_directory / STORE_DIRECTORY_NAME
@@ -300,7 +301,8 @@ def write_history(
         Pool(process_count, set_factory, (factory,)) as pool,
         closing(RocksStore(first_directory)) as store,
     ):
-        duration_ms = answer_count * TICK_INTERVAL_MS // ANSWERS_PER_TICK
+        idle_ms = idle_hours * 3_600_000
+        duration_ms = idle_ms + answer_count * TICK_INTERVAL_MS // ANSWERS_PER_TICK
         history = History(keys, store, start_time_ms=int(time.time() - 10) * 1000 - duration_ms)
         key_directories = [path.with_name(KEYS_DIRECTORY_NAME) for path in other_directories]
         key_writer = None
@@ -310,6 +312,8 @@ def write_history(
                 key_directory, history.ledger, pool, extra_key_count=extra_key_count
             )
         write_answers(history, pool, answer_count=answer_count, batch_size=batch_size)
+        for _ in range(idle_ms // HEARTBEAT_INTERVAL_MS):
+            history.advance_time(HEARTBEAT_INTERVAL_MS)
         for node in history.nodes if is_roster_revoked else ():
             history.append_entry(keys.sign_revocation(node))
         try:
@@ -341,6 +345,7 @@ def write_history(
     "--extra-keys", "extra_key_count", default=0, help="Bound IDs without rounds (version 4)."
 )
 @click.option("--small-tenant", "small_tenant_count", default=0, help="Its scattered requests.")
+@click.option("--idle-hours", default=0, help="Time without requests or churn, after the answers.")
 def main(directory, answer_count, node_count, strategy, log_backend, rules_version, **options):
     cluster = LocalCluster(directory)
     create_cluster = partial(cluster.create, log_backend=log_backend, rules_version=rules_version)

@@ -3,6 +3,7 @@
 import msgspec
 
 from venire.client.public_log import EPOCHS, MANIFEST_NAME, ROUNDS, LogManifest
+from venire.ledger.public import read_auditor_round
 from venire.protocol.entries import redact_round
 
 
@@ -11,7 +12,7 @@ def write_export(ledger, output_directory, *, is_redacted=False, checkpoint_roun
     header = ledger.header
 
     def read_round(number):
-        public_round = ledger.tables.read_public_round(number)
+        public_round = read_auditor_round(ledger.tables, number)
         return redact_round(public_round) if is_redacted else public_round
 
     for series, first_number, last_number, read_record in (

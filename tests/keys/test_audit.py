@@ -12,7 +12,7 @@ from tests.support.batches import ManualBatch
 from tests.support.signed_log import create_log
 from venire.analysis.audit import replay
 from venire.client.public_log import CHECKPOINT_NAME
-from venire.ledger.checkpoints import select_public_pages
+from venire.ledger.checkpoints import list_exported_pages
 from venire.protocol.api import CheckpointPart
 from venire.protocol.effects import decode_effects
 from venire.protocol.entries import LoggedEntry
@@ -45,8 +45,9 @@ def test_audit_resumes_across_checkpoints_and_takes_one_prefix_as_one_key(tmp_pa
     assert report.last_complete_round == 230
 
 
-def write_checkpoint(ledger, export_directory, round_number, alter_parts=list):
-    page_hashes = select_public_pages(ledger.checkpoints.read_manifest(round_number)).values()
+def write_checkpoint(ledger, export_directory, round_number, alter_parts=list, *, is_redacted=True):
+    manifest = ledger.checkpoints.read_manifest(round_number)
+    page_hashes = list_exported_pages(manifest, is_redacted=is_redacted)
     parts = [msgspec.msgpack.encode(build_offer(ledger, round_number))]
     parts += (ledger.checkpoints.read_page(round_number, item) for item in page_hashes)
     lines = [CheckpointPart(round_number, len(parts), data) for data in alter_parts(parts)]
@@ -89,3 +90,40 @@ def test_audit_starts_at_a_checkpoint_that_names_no_request(tmp_path, monkeypatc
         write_checkpoint(log.ledger, tmp_path / "export", 80, alter_parts)
         with pytest.raises(VerificationError, match=message):
             run_audit(log, tmp_path)
+
+
+@pytest.mark.usefixtures("short_intervals")
+@pytest.mark.parametrize("rebinds_key", [False, True])
+def test_auditor_checks_the_outcomes_after_a_checkpoint(tmp_path, monkeypatch, rebinds_key):
+    """One request is pending at the checkpoint, and one that has finished is sent again."""
+    monkeypatch.setattr(replay, "ProcessPoolExecutor", lambda *_: ThreadPoolExecutor(1))
+    log = create_log(rules_version=4)
+
+    def advance_to_round(number):
+        while log.cut_round().round < number:
+            log.advance_time(2)
+
+    def certify_requests(request_ids):
+        batch = ManualBatch(log, request_ids)
+        assert batch.accept() and batch.commit() and batch.settle()
+
+    certify_requests(["old"])
+    assert (pending_batch := ManualBatch(log, ["pending"])).accept()
+    advance_to_round(90)
+    assert pending_batch.commit() and pending_batch.settle()
+    certify_requests(["old", "new"])
+    if rebinds_key:
+        entry = (batch := ManualBatch(log, ["new"])).build_accept()
+        logged = LoggedEntry(log.ledger.position + 1, entry, True)
+        log.ledger.apply_entry(logged, batch.payload, bound_mask=1)
+    advance_to_round(230)
+    write_export(log.ledger, tmp_path / "export", checkpoint_round=80)
+    write_checkpoint(log.ledger, tmp_path / "export", 80, is_redacted=False)
+    if rebinds_key:
+        with pytest.raises(VerificationError, match="binds a key again"):
+            run_audit(log, tmp_path)
+        return
+    for number in (85, 150, 230):
+        set_last_round(tmp_path, number)
+        report, _ = run_audit(log, tmp_path)
+    assert (report.last_complete_round, report.counters.certified_count) == (230, 3)

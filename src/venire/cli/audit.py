@@ -79,8 +79,8 @@ def command(
     )
     if manifest.checkpoint_round:
         click.echo(f"Pruned       through round {manifest.checkpoint_round}, which is not audited")
-        outcomes = "not audited; that needs an export that began before the pruning"
-    elif report.last_complete_round < header.round:
+        outcomes += "; the signers vouch for the IDs that were bound in pruned rounds"
+    if report.last_complete_round < header.round:
         outcomes = (
             f"not audited after round {report.last_complete_round}; "
             "that needs a new export with an auditor's key"

@@ -71,6 +71,11 @@ def select_public_pages(manifest: bytes) -> dict[bytes, bytes]:
     }
 
 
+def list_exported_pages(manifest: bytes, *, is_redacted: bool) -> list[bytes]:
+    """Return the hashes of the pages that the public log serves."""
+    return list((select_public_pages if is_redacted else decode_page)(manifest).values())
+
+
 def open_pages(pages: Iterable[bytes]) -> tuple[Tables, Header]:
     """Return the rows of a checkpoint's pages, and its header."""
     tables = Tables(NullStore())

@@ -1,9 +1,23 @@
 """A ledger that can also follow the public log, whose redacted entries name no request."""
 
+from msgspec.structs import replace
+
 from venire.ledger.ledger import Ledger
+from venire.ledger.schema import Tables
 from venire.protocol import entries
-from venire.protocol.entries import LoggedEntry, PublicEntry
+from venire.protocol.effects import decode_effects
+from venire.protocol.entries import LoggedEntry, PublicEntry, PublicRound
 from venire.protocol.header import Header
+
+
+def read_auditor_round(tables: Tables, round_number: int) -> PublicRound:
+    """Add the effects that an audit from a checkpoint cannot compute without the key set."""
+    public_round = tables.read_public_round(round_number)
+    if public_round.header.rules_version >= 4 and (data := tables.state_changes.get(round_number)):
+        effects = decode_effects(data)
+        if effects.bindings or effects.state_hash:
+            return replace(public_round, effects=data)
+    return public_round
 
 
 class PublicLedger(Ledger):

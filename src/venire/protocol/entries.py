@@ -365,14 +365,17 @@ class LoggedEntry(PublicEntry, frozen=True):
     entry: Entry
 
 
-class PublicRound(SignedHeader, frozen=True):
+class PublicRound(SignedHeader, frozen=True, omit_defaults=True):
     """One round of the public log: the entries after the previous round's log position."""
 
     entries: tuple[PublicEntry, ...]
+    # For auditors, the encoded effects of a round of version 4 that depend on the key set.
+    effects: bytes = b""
 
 
 def redact_round(public_round: PublicRound) -> PublicRound:
-    return replace(public_round, entries=tuple(map(redact_entry, public_round.entries)))
+    entries = tuple(map(redact_entry, public_round.entries))
+    return replace(public_round, entries=entries, effects=b"")
 
 
 def redact_entry(logged: PublicEntry) -> PublicEntry:

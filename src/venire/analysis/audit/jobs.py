@@ -14,6 +14,7 @@ from venire.analysis.audit.checker_state import load_attributes, save_attributes
 from venire.analysis.audit.errors import AuditError
 from venire.analysis.audit.outcomes import OutcomeChecker
 from venire.ledger.rocks import RocksStore
+from venire.ledger.schema import PendingRequest
 from venire.ledger.store import WriteBuffer
 from venire.ledger.validation import SignatureCheck
 from venire.protocol import bls
@@ -110,6 +111,12 @@ def _close_outcome_checker(directory: Path) -> None:
     save_attributes(checker, directory / _OUTCOME_STATE_NAME)
 
 
+def _adopt_outcome_state(
+    directory: Path, pending: dict[bytes, PendingRequest], time_ms: int
+) -> None:
+    _open_outcome_checker(directory)[0].adopt_state(pending, time_ms)
+
+
 def _check_outcomes(directory: Path, openings: list[_Opening]) -> _Failure | None:
     checker, buffer, _ = _open_outcome_checker(directory)
     for encoded_round, request_keys, leaves in openings:
@@ -157,6 +164,11 @@ class JobQueue:
         """`add_epoch` must have had the records of the draw's epoch."""
         data = msgspec.msgpack.encode((entry, draw_header))
         return SignatureCheck(_verify_settlement, (self._directory, data))
+
+    def adopt_pending_requests(self, pending: dict[bytes, PendingRequest], time_ms: int) -> None:
+        """Take those of the checkpoint that precedes the first round."""
+        arguments = self._state_directory, pending, time_ms
+        self._outcome_executor.submit(_adopt_outcome_state, *arguments).result()
 
     def add_round(self, previous: Header, public_round: PublicRound) -> None:
         """Raise AuditError if an earlier round has turned out to be invalid."""

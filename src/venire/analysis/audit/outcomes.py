@@ -1,9 +1,10 @@
 """Checks that each request key has at most one outcome, and that entries justify it."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Final, NamedTuple
 
+from venire.ledger.schema import PendingRequest
 from venire.ledger.store import Table, WriteBuffer
 from venire.protocol import entries
 from venire.protocol.errors import VerificationError
@@ -38,6 +39,14 @@ class OutcomeChecker:
         self._pending: dict[bytes, _Binding] = {}
         self._outcome_rounds = Table(buffer, b"o", int)
         self._previous_time_ms = 0
+
+    def adopt_state(self, pending: Mapping[bytes, PendingRequest], time_ms: int) -> None:
+        """Start at a checkpoint."""
+        self._pending = {
+            key: _Binding(request.input_commitment, request.model_id, request.deadline_ms)
+            for key, request in pending.items()
+        }
+        self._previous_time_ms = time_ms
 
     def check_round(
         self,

@@ -5,6 +5,7 @@ the ledger itself, which a replay would only reproduce.
 """
 
 import multiprocessing
+import struct
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing, nullcontext
@@ -17,7 +18,7 @@ from msgspec.structs import asdict, replace
 
 from venire.analysis.audit.chain import can_authenticate, check_order, is_redacted
 from venire.analysis.audit.checker_state import load_attributes, save_attributes
-from venire.analysis.audit.checkpoint import install_public_checkpoint
+from venire.analysis.audit.checkpoint import install_exported_checkpoint
 from venire.analysis.audit.draws import DrawChecker
 from venire.analysis.audit.errors import AuditError
 from venire.analysis.audit.jobs import JobQueue, Verdict
@@ -34,6 +35,7 @@ from venire.ledger.validation import (
     list_signature_checks,
 )
 from venire.protocol import bls, entries
+from venire.protocol.effects import RoundEffects, decode_effects
 from venire.protocol.entries import LoggedEntry, PublicEntry, PublicRound
 from venire.protocol.epochs import EpochHistory, EpochRecord, list_required_epochs
 from venire.protocol.errors import VerificationError
@@ -64,7 +66,7 @@ def audit_log(
 ) -> AuditReport:
     """Raise AuditError unless `rounds` is a valid history from round 1 or from the checkpoint.
 
-    A checkpoint lacks the requests, so no outcome after it is audited.
+    A checkpoint lacks the keys that were bound before it, so the signers vouch for those.
 
     State that grows with the history is kept in `state_directory`, or else in a temporary one.
     If a call has returned, another can continue from that state with the next round.
@@ -81,8 +83,8 @@ def audit_log(
         ExitStack() as stack,
     ):
         ledger = PublicLedger(genesis, deferred_store := DeferredStore(ledger_store))
-        if is_at_checkpoint := bool(checkpoint_parts and not ledger.header.round):
-            install_public_checkpoint(ledger, checkpoint_parts)
+        is_at_checkpoint = bool(checkpoint_parts and not ledger.header.round)
+        has_requests = is_at_checkpoint and install_exported_checkpoint(ledger, checkpoint_parts)
         key_set = stack.enter_context(closing(LocalKeySet(ledger, state_directory / "keys")))
         jobs = JobQueue(
             genesis.beacon_key,
@@ -95,7 +97,7 @@ def audit_log(
         auditor = _Auditor(ledger, key_set, jobs, WriteBuffer(checker_store), load_epoch_record)
         auditor.load_state(state_directory)
         if is_at_checkpoint:
-            auditor.adopt_checkpoint()
+            auditor.adopt_checkpoint(has_requests=has_requests)
         for public_round in rounds:
             try:
                 auditor.check_round(public_round)
@@ -151,9 +153,13 @@ class _Auditor:
         for name, item in self._saved_objects.items():
             load_attributes(item, directory / name)
 
-    def adopt_checkpoint(self) -> None:
+    def adopt_checkpoint(self, *, has_requests: bool) -> None:
         self._roster.adopt_state(self._ledger)
         self._draws.adopt_state(self._ledger)
+        if has_requests:
+            header, pending = self._ledger.header, dict(self._ledger.requests.pending)
+            self._jobs.adopt_pending_requests(pending, header.time_ms)
+            self.coverage.last_complete_round = header.round
 
     def save_state(self, directory: Path) -> None:
         for name, item in self._saved_objects.items():
@@ -187,6 +193,8 @@ class _Auditor:
             self._checker_buffer.flush()
 
     def _replay_complete_round(self, public_round: PublicRound) -> CompletedRound:
+        if self._ledger.history_start.round:
+            self._key_set.adopt_effects(_decode_claimed_effects(public_round))
         for logged in public_round.entries:
             assert not isinstance(logged.entry, entries.RedactedEntry)
             self._check_verdict(logged)
@@ -195,6 +203,9 @@ class _Auditor:
             )
             if completed := self._key_set.apply_entry(complete, b""):
                 _compare_headers(public_round.header, completed.header)
+                effects = self._ledger.tables.state_changes[completed.header.round]
+                if public_round.effects not in (b"", effects):
+                    raise VerificationError("the replay gives other effects")
                 return completed
         raise VerificationError("the entries do not complete a round")
 
@@ -253,6 +264,13 @@ class _Auditor:
         # A checkpoint has the header of each open commit, but only the latest signatures.
         beacon_key = self._ledger.genesis.beacon_key
         return bls.verify_signature(beacon_key, header.compute_hash(), signature)
+
+
+def _decode_claimed_effects(public_round: PublicRound) -> RoundEffects:
+    try:
+        return decode_effects(data) if (data := public_round.effects) else RoundEffects((), ())
+    except struct.error as error:
+        raise VerificationError(f"the effects are malformed: {error}") from error
 
 
 def _compare_headers(signed: Header, replayed: Header) -> None:

@@ -9,10 +9,11 @@ from typing import Final
 import msgspec
 
 from venire.archive.follower import Follower
-from venire.feed.calls import LogKind, ReadLog
+from venire.feed.calls import ReadLog
 from venire.feed.errors import PrunedError, UnavailableError
-from venire.ledger.checkpoints import select_public_pages
+from venire.ledger.checkpoints import list_exported_pages
 from venire.ledger.ledger import Ledger
+from venire.ledger.public import read_auditor_round
 from venire.ledger.schema import TENANTS_RECORD_KEY
 from venire.protocol.api import CheckpointPart, EvictionProof, LogHead, Policies
 from venire.protocol.entries import Evict, EvictProven, redact_entry, redact_round
@@ -41,7 +42,7 @@ class PublicLog:
         # By public key, as of the log position `_scanned_position`.
         self._version_1_invites: dict[bytes, bytes] = {}
         self._scanned_position = 0
-        self._list_public_pages = lru_cache(1)(self._load_public_pages)
+        self._list_public_pages = lru_cache(2)(self._load_public_pages)
 
     async def fetch_head(self) -> LogHead:
         if self._barrier_time_s <= (now_s := time.monotonic()):
@@ -70,30 +71,30 @@ class PublicLog:
     def read_lines(self, query: ReadLog, *, end_time_s: float) -> bytes:
         lines = []
         for number in range(
-            max(query.first, query.kind == "rounds"), min(query.stop, self._get_end(query.kind))
+            max(query.first, query.kind == "rounds"), min(query.stop, self._get_end(query))
         ):
             lines.append(msgspec.json.encode(self._read_record(query, number)) + b"\n")
             if time.monotonic() >= end_time_s:
                 break
         return b"".join(lines)
 
-    def _get_end(self, kind: LogKind) -> int:
-        header = self._follower.signed_header
+    def _get_end(self, query: ReadLog) -> int:
+        header, kind = self._follower.signed_header, query.kind
         if kind == "evictions":
             return self._ledger.counters.eviction_count
         if kind == "checkpoint":
             self._follower.require_history()
             number = self._ledger.history_start.round
-            return number and 1 + len(self._list_public_pages(number))
+            return number and 1 + len(self._list_public_pages(number, query.is_redacted))
         return 1 + (header.epoch if kind == "epochs" else header.round)
 
-    def _load_public_pages(self, round_number: int) -> list[bytes]:
+    def _load_public_pages(self, round_number: int, is_redacted: bool) -> list[bytes]:
         manifest = self._ledger.checkpoints.read_manifest(round_number)
-        return list(select_public_pages(manifest).values())
+        return list_exported_pages(manifest, is_redacted=is_redacted)
 
-    def _read_checkpoint_part(self, index: int) -> CheckpointPart:
+    def _read_checkpoint_part(self, index: int, *, is_redacted: bool) -> CheckpointPart:
         ledger, number = self._ledger, self._ledger.history_start.round
-        page_hashes = self._list_public_pages(number)
+        page_hashes = self._list_public_pages(number, is_redacted)
         if index:
             data = ledger.checkpoints.read_page(number, page_hashes[index - 1]) or b""
         else:
@@ -109,7 +110,7 @@ class PublicLog:
     def _read_record(self, query: ReadLog, number: int) -> object:
         tables, start = self._ledger.tables, self._ledger.history_start
         if query.kind == "checkpoint":
-            return self._read_checkpoint_part(number)
+            return self._read_checkpoint_part(number, is_redacted=query.is_redacted)
         if query.kind == "epochs":
             self._require_stored(tables.epochs.get(number) is not None, f"epoch {number}")
             return tables.epochs[number]
@@ -120,8 +121,9 @@ class PublicLog:
             tenants = tables.records.rows.get(TENANTS_RECORD_KEY)
             is_stored = number > start.round or (tenants is not None and number == tenants.version)
             self._require_stored(is_stored, f"round {number}")
-            public_round = tables.read_public_round(number)
-            return redact_round(public_round) if query.is_redacted else public_round
+            if query.is_redacted:
+                return redact_round(tables.read_public_round(number))
+            return read_auditor_round(tables, number)
         self._require_stored(tables.evictions[number] > start.log_position, f"eviction {number}")
         eviction = tables.entries[tables.evictions[number]]
         assert isinstance(eviction.entry, Evict)

@@ -1,11 +1,15 @@
 """A key set in the calling process, for a ledger that is no replica's and holds signed rounds."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 from venire.files import create_directory
 from venire.ledger.keys import KeyBatch, KeyOverlay, read_key_batches, select_key_batches
 from venire.ledger.ledger import CompletedRound, Ledger
+from venire.protocol.effects import RoundEffects
+from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import LoggedEntry
+from venire.protocol.errors import VerificationError
 from venire.replica.keys.database import KeyDatabase
 from venire.replica.keys.key_set import KEY_SET_RULES_VERSION
 from venire.replica.keys.store import KeyStore
@@ -21,6 +25,15 @@ class LocalKeySet:
         self.store.open(ledger.position)
         self._is_filled = False
         ledger.get_keys_hash = lambda position: self.store.get_progress().keys_hashes[position]
+        self._claimed_masks: Mapping[int, int] = {}
+
+    def adopt_effects(self, effects: RoundEffects) -> None:
+        """For a set that lacks the keys before a checkpoint, take the next round's claims.
+
+        They say which other keys were bound before it, and what the whole set's hash is.
+        """
+        self._claimed_masks = {item.position: item.bound_mask for item in effects.bindings}
+        self._ledger.get_keys_hash = lambda _: effects.state_hash[HASH_SIZE_BYTES:]
 
     def apply_entry(self, logged: LoggedEntry, payload: bytes) -> CompletedRound | None:
         ledger, bound_mask = self._ledger, None
@@ -28,7 +41,10 @@ class LocalKeySet:
             return ledger.apply_entry(logged, payload)
         self._fill_store()
         for batch in select_key_batches([logged]):
-            bound_mask = self._insert_keys(batch)
+            unbound_mask = self._insert_keys(batch)
+            bound_mask = self._claimed_masks.get(batch.position, unbound_mask)
+            if bound_mask & ~unbound_mask:
+                raise VerificationError(f"the entry at position={batch.position} binds a key again")
         completed = ledger.apply_entry(logged, payload, bound_mask=bound_mask)
         if completed and completed.header.round in ledger.checkpoints.rows:
             self._save_store(is_checkpoint=True)
