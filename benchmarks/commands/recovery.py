@@ -6,7 +6,7 @@ python -m benchmarks.commands.recovery DIR [STEP]... [--rate N]
 The history must exceed the replicas' `min_skipped_round_count`. A rate needs the node processes of
 `--strategy`. `cold-load` keeps evicting the key sets' files from the page cache, which emulates
 machines with less memory than the set. `scan` needs a cluster that has not run yet, and `prune`
-deletes the history.
+deletes the history. `--own-cores` emulates the recovering replica's own machine.
 """
 
 import asyncio
@@ -39,6 +39,8 @@ from venire.deploy.services import create_unverified_context, is_process_ready
 from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 
 TIMEOUT_S = 600
+# Only a recovering replica runs on these.
+reserved_cores = []
 
 
 def build_load_command(cluster, rate, duration_s):
@@ -101,12 +103,21 @@ def report_disks(cluster, *arguments):
         click.echo(f"{name}: {', '.join(sizes)}")
 
 
+def move_to_reserved_cores(cluster, name):
+    with suppress(psutil.Error, ProcessLookupError):
+        root = psutil.Process(cluster.processes.get_pid(name))
+        for process in (root, *root.children(recursive=True)) if reserved_cores else ():
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, reserved_cores)
+
+
 def replace_disk(cluster, name, is_ready):
     """Return the start time, once the replica is ready again."""
     cluster.stop(name, signal_number=signal.SIGKILL)
     shutil.rmtree(cluster.layout.get_data_directory(name))
     start_s = time.monotonic()
     cluster.start(name)
+    move_to_reserved_cores(cluster, name)
     while not is_ready():
         assert time.monotonic() - start_s < TIMEOUT_S, f"{name} is not ready"
         time.sleep(0.05)
@@ -131,12 +142,16 @@ def fetch_status(cluster, path):
         return "no connection"
 
 
-def read_archive_cpu_s(cluster):
-    """Return the CPU time of the receiving archive, of its verifiers, and of a sending archive."""
-    receiver, sender = (find_child(cluster, name, "archive") for name in ("gateway-2", "gateway-0"))
+def read_cpu_s(processes):
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def find_archive_processes(cluster):
+    """Return the receiving archive, its verifiers, and a sending archive."""
+    receiver = find_child(cluster, "gateway-2", "archive")
+    sender = find_child(cluster, "gateway-0", "archive")
     verifiers = [child for child in receiver.children() if child.name() == "verifier"]
-    groups = [receiver], verifiers, [sender]
-    return [sum(sum(process.cpu_times()[:2]) for process in group) for group in groups]
+    return [receiver], verifiers, [sender]
 
 
 def time_archive(cluster, rate, duration_s):
@@ -145,8 +160,8 @@ def time_archive(cluster, rate, duration_s):
         nonlocal log_size
         while (offset := log_path.read_text().find(message, log_size)) < 0:
             assert time.monotonic() - start_s < TIMEOUT_S, statuses
-            with suppress(psutil.Error, StopIteration):
-                cpu_samples_s.append(read_archive_cpu_s(cluster))
+            with suppress(psutil.Error):
+                cpu_samples_s.append([read_cpu_s(group) for group in process_groups])
             statuses[fetch_status(cluster, "/v1/requests/0")] += 1
             time.sleep(0.1)
         click.echo(f"  its archive logs {message}: {time.monotonic() - start_s:.1f} s")
@@ -154,7 +169,7 @@ def time_archive(cluster, rate, duration_s):
         return time.monotonic()
 
     statuses, log_path = Counter(), cluster.layout.get_log_path("gateway-2")
-    cpu_samples_s = []
+    cpu_samples_s, process_groups = [], []
     with run_load(cluster, rate):
         log_size = len(log_path.read_text())
         start_s = replace_disk(
@@ -162,6 +177,7 @@ def time_archive(cluster, rate, duration_s):
         )
         wait_for_message('"caught up"')
         first_s = wait_for_message('"backfilling"')
+        process_groups += find_archive_processes(cluster)
         cpu_samples_s.clear()
         backfill_duration_s = wait_for_message("the backfill is complete") - first_s
         cpu_s = [f"{max(values) - values[0]:.1f}" for values in zip(*cpu_samples_s, strict=True)]
@@ -224,7 +240,11 @@ STEPS = {
 @click.argument("step_names", nargs=-1, type=click.Choice(list(STEPS)))
 @click.option("--rate", default=0, help="Requests per minute, also beside each recovery.")
 @click.option("--duration", "duration_s", default=20, help="Seconds of each timed load.")
-def main(directory, step_names, rate, duration_s):
+@click.option("--own-cores", "own_core_count", default=0, help="Of each recovering replica.")
+def main(directory, step_names, rate, duration_s, own_core_count):
+    cores = sorted(os.sched_getaffinity(0))
+    reserved_cores.extend(cores[:own_core_count])
+    os.sched_setaffinity(0, cores[own_core_count:])
     cluster = LocalCluster(directory)
     with run_cluster(cluster):
         for name in step_names or ("signer", "archive", "disk"):
