@@ -11,7 +11,7 @@ Each file covers the keys after the previous file's *bound*, through its own.
 import heapq
 import os
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from itertools import groupby, islice, takewhile
 from operator import itemgetter
