@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
 from tests.support.fakes import use_fake_curve
 from tests.support.histories import generate_log
-from tests.transport.test_compression import TASK
-from venire.node.decompression import decompress_inputs
+from tests.transport.test_compression import TASK, generate_values
+from venire.node.decompression import decode_rice, decompress_inputs
 from venire.protocol.messages import Claim, Task
 from venire.protocol.strict_json import decode_strict_json
 from venire.replica.messages import Transfer
 from venire.replica.transfer import build_transfer, verify_first_rounds, verify_later_rounds
 from venire.transport.authority import create_authority, issue_crl
-from venire.transport.compression import decode_claim_outputs, decode_task
+from venire.transport.compression import decode_claim_outputs, decode_task, encode_rice
 from venire.transport.messaging import PeerError
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import TlsError
@@ -86,6 +86,21 @@ def test_mutated_compressed_frames_are_decoded_or_rejected(seed):
             claim = Claim(1, frame, bytes(48), is_compressed=True)
             outputs = decode_claim_outputs(claim, request_count=1, max_size_bytes=len(data))
             assert outputs is None or len(outputs[0]) <= len(data)
+
+
+def test_mutated_rice_code_is_rejected_or_has_the_stated_size(seed):
+    random, accepted_count = Random(seed), 0
+    for _ in range(3000):
+        values = generate_values(random, 2 * random.randint(1, 40), 11)
+        size_bytes = len(values) + random.choice((0, 0, 0, -2, -1, 1, 2))
+        code = mutate_bytes(encode_rice(values) or b"", random)
+        with suppress(PeerError):
+            decoded = decode_rice(code, size_bytes)
+            assert len(decoded) == size_bytes
+            if decoded and (code := encode_rice(bytes(decoded))):
+                assert decode_rice(code, size_bytes) == decoded
+            accepted_count += 1
+    assert accepted_count > 100
 
 
 def test_accepted_json_mutant_loses_no_member(seed):
