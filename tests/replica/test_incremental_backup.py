@@ -121,7 +121,7 @@ async def test_backups_read_the_linked_files_in_rotation(running, tmp_path, two_
         with patch.object(
             backup_files, "_compute_checksum", wraps=backup_files._compute_checksum
         ) as compute_checksum:
-            report = await running.back_up(f"later-{index}")
+            report = await running.back_up(f"later-{index}", checks_all=False)
         paths = [call.args[0] for call in compute_checksum.call_args_list]
         checked_names += [path.name for path in paths if path.parent.name == "payloads"]
         assert sum(item.name.startswith("payloads/") for item in report.unchecked_files) == 6
@@ -129,15 +129,15 @@ async def test_backups_read_the_linked_files_in_rotation(running, tmp_path, two_
     assert running.restore_rows("later-3") == running.rows
 
 
-@pytest.mark.parametrize(("indices", "checks_all"), [((7,), True), ((0, 7), False)])
-async def test_option_or_damage_extends_the_check_to_every_linked_file(
-    running, tmp_path, two_checked_files, indices, checks_all
+@pytest.mark.parametrize(("indices", "options"), [((7,), {}), ((0, 7), {"checks_all": False})])
+async def test_every_linked_file_is_read_by_default_or_after_damage(
+    running, tmp_path, two_checked_files, indices, options
 ):
     await running.back_up("first")
     paths = [sorted(tmp_path.glob("backups/first/store/payloads/*"))[index] for index in indices]
     for path in paths:
         damage_silently(path)
-    report = await running.back_up("second", checks_all=checks_all)
+    report = await running.back_up("second", **options)
     assert (report.damaged_paths, report.unchecked_files) == (paths, [])
     assert running.restore_rows("second") == running.rows
 

@@ -63,7 +63,7 @@ async def back_up_replica(
     output_directory: Path,
     *,
     is_full: bool = False,
-    checks_all: bool = False,
+    checks_all: bool = True,
 ) -> BackupReport:
     """Create `output_directory` as a consistent copy of the running replica's store."""
     if output_directory.exists():
@@ -94,12 +94,14 @@ async def write_backup(
     hold_snapshot: Callable[[], AbstractAsyncContextManager[object]],
     *,
     is_full: bool = False,
-    checks_all: bool = False,
+    checks_all: bool = True,
 ) -> BackupReport:
     """`output_directory` appears only once it is complete, verified and durable.
 
-    It reads the files that it shares with an earlier backup in rotation, or all of them with
-    `checks_all` or once it has found a damaged one.
+    Without `checks_all`, it reads the files that it shares with an earlier backup in rotation,
+    unless it finds a damaged one. Its cost then follows what is new, but it can inherit damage
+    until a later backup finds that. Use it once the history takes too long to read, or on a file
+    system with checksums (journal/incremental-history.md).
     """
     create_directory(output_directory.parent)
     source = str(store_directory.resolve())

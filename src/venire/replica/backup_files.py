@@ -40,8 +40,7 @@ _SOURCE_NAME: Final = "source"
 _CURRENT_NAME: Final = "CURRENT"
 # Hashing releases the GIL, and one thread does about 1 GB a second.
 _CHECKSUM_THREAD_COUNT: Final = 4
-# A backup reads this many bytes of its linked files, and this many more for each copied byte. So
-# its cost follows what is new, and damage is found (journal/incremental-history.md).
+# A rotating check reads this many bytes of the linked files, and this many more per copied byte.
 _MIN_CHECKED_SIZE_BYTES: Final = 256 * 1024 * 1024
 _CHECKED_BYTES_PER_COPIED_BYTE: Final = 4
 

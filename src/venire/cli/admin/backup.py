@@ -37,17 +37,17 @@ def load_replica_config(
 @_add_backup_directory
 @click.option("--full", "is_full", is_flag=True, help="Share no file with an earlier backup.")
 @click.option(
-    "--check-all",
-    "checks_all",
+    "--rotate-checks",
+    "rotates_checks",
     is_flag=True,
-    help="Read every file that is shared with the earlier backup, not only the longest unread.",
+    help="Of the files that are shared with the earlier backup, read only the longest unread.",
 )
 @add_config_options
 def create_backup(
     role: str,
     backup_directory: Path,
     is_full: bool,
-    checks_all: bool,
+    rotates_checks: bool,
     config_path: Path,
     overrides: tuple[str, ...],
 ) -> None:
@@ -59,7 +59,7 @@ def create_backup(
     from venire.replica.backup import back_up_replica
 
     config = load_replica_config(_CONFIG_TYPES[role], config_path, overrides)
-    options = {"is_full": is_full, "checks_all": checks_all}
+    options = {"is_full": is_full, "checks_all": not rotates_checks}
     report = asyncio.run(back_up_replica(config, role, backup_directory, **options))
     for path in report.damaged_paths:
         click.echo(f"Warning: {path} of an earlier backup is damaged.", err=True)
@@ -77,8 +77,7 @@ def create_backup(
         oldest_time = datetime.fromtimestamp(files[0].verification_time_s, UTC)
         click.echo(
             f"{sum(file.size_bytes for file in files) / 1e6:.1f} MB of it were not read again. "
-            f"Earlier backups have read them since {oldest_time:%Y-%m-%d %H:%M} UTC; "
-            "--check-all reads everything."
+            f"Earlier backups have read them since {oldest_time:%Y-%m-%d %H:%M} UTC."
         )
 
 
