@@ -23,7 +23,7 @@ from venire.model.segments import Footprint, SegmentCache
 from venire.model.transformer.engine import TunedEncoder, estimate_encoder_footprint
 from venire.model.weights import Model, Outline, Weights, derive_earlier_model
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.packing import PackedBytes, join_items, list_offsets
+from venire.protocol.packing import PackedBytes, list_offsets, take_buffer
 
 
 class Engine(BaseEngine):
@@ -96,7 +96,7 @@ class TunedMixer:
             activations = bytearray(len(inputs) * ACTIVATION_SIZE_BYTES)
             self._embed_texts(self._embeddings, b"".join(inputs), list_offsets(inputs), activations)
         else:
-            activations = bytearray(join_items(inputs))
+            activations = take_buffer(inputs)
         self._run_layers(self._segments[segment_index], activations)
         if segment_index < SEGMENT_COUNT - 1:
             return PackedBytes(activations, ACTIVATION_SIZE_BYTES)

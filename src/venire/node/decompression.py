@@ -90,5 +90,5 @@ def decompress_inputs(task: Task) -> Sequence[bytes]:
         if len(data) != sum(sizes):
             raise PeerError(f"compressed_inputs hold {len(data)} bytes, expected {sum(sizes)}")
     if data and sizes.count(sizes[0]) == len(sizes):
-        return PackedBytes(data, sizes[0])
+        return PackedBytes(data, sizes[0], is_disposable=True)
     return split_data(bytes(data), sizes)

@@ -138,6 +138,7 @@ def _hash_lanes(
             vectors.offset_pointer(edges, lane, _EDGE_SIZE_BYTES), edge_index
         )
         is_inner = builder.icmp_unsigned("<", inner_index, count)
+        vectors.prefetch_line(vectors.offset_pointer(inner, 3), level=1)
         return vectors.load_vector(builder.select(is_inner, inner, edge), 0)
 
     with vectors.emit_loop(max_count) as index:

@@ -8,15 +8,21 @@ from typing import overload
 
 
 class PackedBytes(Sequence[bytes]):
-    """Byte strings of `item_size` > 0 bytes each, consecutive in `buffer`. Nobody may alter it."""
+    """Byte strings of `item_size` > 0 bytes each, consecutive in `buffer`.
 
-    __slots__ = ("buffer", "item_size")
+    Nobody may alter it, except that an engine overwrites inputs that have `is_disposable`.
+    """
 
-    def __init__(self, buffer: bytes | bytearray, item_size: int) -> None:
+    __slots__ = ("buffer", "is_disposable", "item_size")
+
+    def __init__(
+        self, buffer: bytes | bytearray, item_size: int, *, is_disposable: bool = False
+    ) -> None:
         if len(buffer) % item_size:
             raise ValueError(f"a buffer of {len(buffer)} bytes is no multiple of {item_size=}")
         self.buffer = buffer
         self.item_size = item_size
+        self.is_disposable = is_disposable
 
     def __len__(self) -> int:
         return len(self.buffer) // self.item_size
@@ -44,6 +50,13 @@ class PackedBytes(Sequence[bytes]):
 
 def join_items(items: Sequence[bytes]) -> bytes | bytearray:
     return items.buffer if type(items) is PackedBytes else b"".join(items)
+
+
+def take_buffer(items: Sequence[bytes]) -> bytearray:
+    """Return `join_items(items)` as a buffer that the caller may overwrite."""
+    if type(items) is PackedBytes and items.is_disposable and type(items.buffer) is bytearray:
+        return items.buffer
+    return bytearray(join_items(items))
 
 
 def list_offsets(items: Sequence[bytes]) -> Sequence[int]:
