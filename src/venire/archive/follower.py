@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 import secrets
-from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Final
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 
 from venire.archive.erasure.round_ages import RoundAges
 from venire.archive.peer_errors import SignerMonitor, find_gateway_errors
+from venire.archive.signer_selection import MAX_ROUND_TRIP_MS, SignerSelection
 from venire.clock import RemoteClock
 from venire.feed.errors import UnavailableError
 from venire.feed.interface import OutcomeCounts, RoundUpdate
@@ -32,7 +32,7 @@ from venire.ledger.schema import (
 )
 from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
-from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
+from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import Header
 from venire.protocol.limits import MAX_GATEWAY_COUNT
@@ -85,7 +85,6 @@ class Follower(Replica):
         # Its consumer never waits for anything else, so it is emptied in each loop iteration.
         self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
         self._updated_round = self.signed_header.round
-        self._records: deque[LogRecord] = deque()
         self._barrier_event = asyncio.Event()
         self._barrier_waiters: list[asyncio.Future[None]] = []
         self._waiters_by_nonce: dict[bytes, list[asyncio.Future[None]]] = {}
@@ -94,6 +93,7 @@ class Follower(Replica):
         self._log_second, self._log_second_time_s = 0, -math.inf
         self.round_ages = RoundAges()
         self._signer_monitor = SignerMonitor(self.ledger)
+        self._selection = SignerSelection(self._has_threshold, self._send_selection)
 
     def get_status(self) -> Status:
         return replace(
@@ -377,10 +377,28 @@ class Follower(Replica):
             "the backfill is complete, and its store replaces the present one"
         )
 
-    def _handle_share(self, signer_name: str, share: Share) -> None:
+    def _handle_share(self, signer_name: str, share: Share) -> bool:
         self._signer_monitor.record_share(signer_name, self._loop.time())
         self.proposed_rules_version = share.proposal.header.rules_version
-        super()._handle_share(signer_name, share)
+        if is_kept := super()._handle_share(signer_name, share):
+            self._selection.handle_share(share.proposal.header.round)
+        return is_kept
+
+    def _has_threshold(self, round_number: int) -> bool:
+        signers = self.get_signers_after(self.signed_header)
+        return bool(self._shares.find_agreement(round_number, signers, now_s=self._loop.time()))
+
+    def _update_standby(self) -> None:
+        peers = self.peers.get_live_peers() if self.is_current() else {}
+        names = {
+            name for name, (peer, _) in peers.items() if peer.round_trip_ms <= MAX_ROUND_TRIP_MS
+        }
+        names.difference_update(self._shares.list_excluded_signers(now_s=self._loop.time()))
+        self._selection.select_signers(self.get_signers_after(self.signed_header), names)
+        self._send_selection()
+
+    def _send_selection(self) -> None:
+        self.peers.set_standby_signers(self._selection.standby_names, self.signed_header.round)
 
     def _handle_query(self, peer: InboundPeer, query: Query) -> None:
         if isinstance(query, OpenFeed) and self.feed_peers.full():
@@ -402,23 +420,14 @@ class Follower(Replica):
     def _get_round_entries(
         self, proposal: Proposal, after_position: int
     ) -> list[tuple[LoggedEntry, bytes]] | None:
-        if not self._records or self._records[-1].position < proposal.header.log_position:
-            return None
-        entries = []
-        for record in self._records:
-            if record.position > proposal.header.log_position:
-                break
-            if record.position <= after_position:
-                continue
-            is_valid = record.position not in proposal.invalid_positions
-            entry, payload = decode_record(record.data, is_known_valid=is_valid)
-            logged = LoggedEntry(record.position, entry, is_valid, bool(record.is_deferred))
-            entries.append((logged, payload))
-        return entries
+        return self._records.decode_round(proposal, after_position)
+
+    def _advance_signed_header(self, header: Header, completed: CompletedRound | None) -> None:
+        super()._advance_signed_header(header, completed)
+        self._selection.handle_signed_round(header.round)
 
     def _handle_new_round(self, completed: CompletedRound) -> None:
-        while self._records and self._records[0].position <= self.ledger.position:
-            self._records.popleft()
+        self._records.discard_records(through_position=self.ledger.position)
         self._log_clock.add_reading(self.ledger.time_ms)
         if (log_second := self.ledger.time_ms // 1000) > self._log_second:
             self._log_second, self._log_second_time_s = log_second, self._loop.time()

@@ -31,6 +31,8 @@ class Poll(Message, frozen=True):
     """Asks for a Status, and asks a signer to stream its shares of the rounds that follow."""
 
     signed_round: Uint
+    # From an archive to a signer: other signers supply its shares, so this one may stand by.
+    allows_standby: bool = False
 
 
 class Status(Message, frozen=True, kw_only=True):

@@ -4,7 +4,7 @@ import asyncio
 import math
 import ssl
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import Final
 
 import msgspec
@@ -17,7 +17,12 @@ from venire.replica.messages import Query, Response, Share, Status
 from venire.runtime import run_together
 from venire.transport import tls
 from venire.transport.accepting import Listener, open_server_sockets
-from venire.transport.dialing import DialerSet, enable_keepalive, maintain_connection
+from venire.transport.dialing import (
+    DialerSet,
+    enable_keepalive,
+    maintain_connection,
+    read_round_trip_ms,
+)
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import MessageConnection, PeerError, encode_message
 from venire.transport.rates import TokenBucket
@@ -72,6 +77,7 @@ class InboundPeer(MessageConnection[Query]):
         self._registry: dict[str, InboundPeer] = {}
         self.role = self.name = self._registry_key = ""
         self.signed_round: int | None = None
+        self.allows_standby = False
         self.last_shared_round = 0
         self.is_transfer_pending = False
 
@@ -121,7 +127,10 @@ class OutboundPeer(MessageConnection[Response]):
     decoder = msgspec.msgpack.Decoder(Response)
 
     def __init__(
-        self, handle_share: Callable[[Share], None], budget: PeerBudget, revocations: RevocationSet
+        self,
+        handle_share: Callable[[Share], object],
+        budget: PeerBudget,
+        revocations: RevocationSet,
     ) -> None:
         super().__init__(
             max_frame_size_bytes=_MAX_UNSOLICITED_SIZE_BYTES,
@@ -133,6 +142,8 @@ class OutboundPeer(MessageConnection[Response]):
         self._response: asyncio.Future[Response | None] | None = None
         self._query_lock = asyncio.Lock()
         self.status: Status | None = None
+        self.round_trip_ms = math.inf
+        self.allows_standby = False  # As of the latest poll.
         self._status_time_s = -math.inf
         self._unanswered_duration_s = 0.0
         self._frame: bytes | memoryview = b""
@@ -140,6 +151,7 @@ class OutboundPeer(MessageConnection[Response]):
 
     def handle_open(self) -> None:
         self._revocations.admit_connection(self)
+        self.round_trip_ms = read_round_trip_ms(self.transport)
 
     def get_silence_s(self) -> float:
         """Exclude the time in which this replica's own loop was too slow to poll or to read."""
@@ -150,7 +162,9 @@ class OutboundPeer(MessageConnection[Response]):
         return self._loop.time() - self._status_time_s
 
     def send_poll(self, signed_round: int, interval_s: float = POLL_INTERVAL_S) -> None:
-        self._unanswered_duration_s += interval_s * self.send_message(messages.Poll(signed_round))
+        self._unanswered_duration_s += interval_s * self.send_message(
+            messages.Poll(signed_round, self.allows_standby)
+        )
 
     def data_received(self, data: bytes) -> None:
         self._unanswered_duration_s = 0.0
@@ -217,7 +231,7 @@ class PeerMesh:
         self,
         config: ReplicaConfig,
         handle_query: Callable[[InboundPeer, Query], None],
-        handle_share: Callable[[str, Share], None],
+        handle_share: Callable[[str, Share], object],
     ) -> None:
         self.name = config.name
         self._config = config
@@ -262,12 +276,20 @@ class PeerMesh:
             if is_own_role or peer.get_status_age_s() + interval_s > _OTHER_ROLE_POLL_INTERVAL_S:
                 peer.send_poll(signed_round, interval_s)
 
+    def set_standby_signers(self, signer_names: Container[str], signed_round: int) -> None:
+        """A new connection starts with no such permission, so the caller repeats this."""
+        for name, peer in self._outbound.items():
+            if peer.allows_standby != (name in signer_names):
+                peer.allows_standby = name in signer_names
+                peer.send_poll(signed_round, 0.0)
+
     def announce_entry(self, entry: Settle, signers: Iterable[SignerSpec], now_s: float) -> None:
         """A signer without the announcement starts to verify `entry` one log write later."""
         frame, peers = encode_message(messages.Announcement(entry)), self.get_live_peers()
         if len(frame) <= messages.MAX_QUERY_SIZE_BYTES and self._announcements.take_token(now_s):
             for peer, _ in (peers[spec.name] for spec in signers if spec.name in peers):
-                peer.send_frame(frame)
+                if not peer.allows_standby:
+                    peer.send_frame(frame)
 
     def send_failure_report(self, frame: bytes, names: list[str]) -> None:
         for subscriber in filter(None, map(self.failure_subscribers.get, names)):

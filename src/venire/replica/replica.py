@@ -37,6 +37,7 @@ from venire.replica.maintenance import StoreMaintenance
 from venire.replica.messages import Proposal, Status
 from venire.replica.peers import POLL_INTERVAL_S, STALL_TIMEOUT_S, InboundPeer, PeerMesh
 from venire.replica.pools import VerifierPools, preload_roster_keys
+from venire.replica.records import PendingRecords
 from venire.replica.shares import ShareCollector
 from venire.replica.transfer import StagedRange, build_transfer
 from venire.runtime import BackgroundTasks, run_together, sleep_aligned
@@ -103,6 +104,7 @@ class Replica(ABC):
         )
         self._min_skipped_round_count = config.min_skipped_round_count
         self._response_tasks = BackgroundTasks()
+        self._records = PendingRecords()
         self._progress_event = asyncio.Event()
         self._maintenance = StoreMaintenance(
             self.store, self.ledger, config.data_directory, lambda: self.signed_header
@@ -127,6 +129,10 @@ class Replica(ABC):
     @abstractmethod
     def _handle_new_round(self, completed: CompletedRound) -> None:
         """Called after storing a signed round that the ledger had not cut, or installing many."""
+
+    @abstractmethod
+    def _update_standby(self) -> None:
+        """Decide again which signers stand by, or whether this one does."""
 
     @abstractmethod
     def may_omit_rounds(self, policy: Policy) -> bool:
@@ -297,14 +303,14 @@ class Replica(ABC):
         if completed is not None:
             self._handle_new_round(completed)
 
-    def _handle_share(self, signer_name: str, share: messages.Share) -> None:
-        self._shares.add_share(signer_name, share)
+    def _handle_share(self, signer_name: str, share: messages.Share) -> bool:
         self._progress_event.set()
+        return self._shares.add_share(signer_name, share)
 
     def _handle_query(self, peer: InboundPeer, query: messages.Query) -> None:
         match query:
             case messages.Poll():
-                peer.signed_round = query.signed_round
+                peer.signed_round, peer.allows_standby = query.signed_round, query.allows_standby
                 peer.send_message(self.get_status())
             case (
                 messages.FetchRounds()
@@ -347,6 +353,7 @@ class Replica(ABC):
         while True:
             if self.store.corruption:
                 raise self.store.corruption  # A request handler may have met and handled it.
+            self._update_standby()
             self.peers.poll_peers(self._list_policies(), self.signed_header.round, interval_s)
             self._progress_event.set()
             await sleep_aligned(interval_s)

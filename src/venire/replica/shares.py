@@ -21,10 +21,12 @@ class ShareCollector:
         self._shares: dict[int, dict[str, Share]] = {}
         self._excluded_until_s: dict[str, float] = {}
 
-    def add_share(self, signer_name: str, share: Share) -> None:
+    def add_share(self, signer_name: str, share: Share) -> bool:
+        """Return whether the round of `share` is in the window. If not, `share` is dropped."""
         round_number = share.proposal.header.round
-        if 0 < round_number - self._signed_round <= SHARE_WINDOW_ROUND_COUNT:
+        if is_kept := 0 < round_number - self._signed_round <= SHARE_WINDOW_ROUND_COUNT:
             self._shares.setdefault(round_number, {})[signer_name] = share
+        return is_kept
 
     def advance_round(self, signed_round: int) -> None:
         for number in range(self._signed_round + 1, signed_round + 1)[:SHARE_WINDOW_ROUND_COUNT]:

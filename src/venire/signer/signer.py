@@ -1,4 +1,8 @@
-"""Validates every entry, and releases a share of each round once that round is on disk."""
+"""Validates entries, and releases a share of each round once that round is on disk.
+
+While every archive allows it, a signer stands by: it applies rounds only once they are signed, with
+the verdicts of those who signed them, as an archive does.
+"""
 
 import asyncio
 import logging
@@ -42,6 +46,9 @@ _MAX_QUEUED_ENTRY_COUNT: Final = 64
 _MAX_UNSENT_SHARE_COUNT: Final = SIGNATURE_LAG_ROUND_COUNT // 4
 # Announcements bypass the log's quota, so each gateway may have one for this many open commits.
 MAX_ANNOUNCED_COMMIT_COUNT: Final = 8
+# A signer stops standing by when its latest signed round is this old, or this many records wait.
+_MAX_STANDBY_LAG_S: Final = 2.5 * SIGNER_POLL_INTERVAL_S
+_MAX_STANDBY_RECORD_COUNT: Final = 2 * _MAX_QUEUED_ENTRY_COUNT
 
 
 class _QueuedEntry(NamedTuple):
@@ -84,11 +91,16 @@ class Signer(Replica):
         self._cut_proposals: dict[int, Proposal] = {}
         self._round_event = asyncio.Event()
         self._signature_event = asyncio.Event()
+        self.is_standby = False
+        self._activation_event = asyncio.Event()
+        self._queue_lock = asyncio.Lock()
+        self._queued_position = 0  # Of the latest record that has left `_records` for `_queue`.
 
     async def serve(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         with closing(self._guard):
             await self.run(
                 self._apply_entries(),
+                self._follow_activations(),
                 self._start_signing(),
                 self._append_ticks(),
                 vote_for_trims(self),
@@ -122,16 +134,48 @@ class Signer(Replica):
 
     def _get_subscription_position(self) -> int:
         # Reading the last applied record again detects a log that was rewound and rewritten.
+        self._records.clear()
         return max(self.ledger.position - 1, 0)
 
     async def _handle_records(self, records: list[LogRecord]) -> None:
-        for record in records:
-            entry, payload = decode_record(record.data)
-            if record.position > self.ledger.position and not isinstance(entry, Tick):
-                # Earlier entries may still change the checks, but they seldom do.
-                self._start_checks(entry)
-                self.key_set.start_lookup(record.position, entry)
-            await self._queue.put(_QueuedEntry(record.position, entry, payload, record.is_deferred))
+        self._records += records
+        if self.is_standby:
+            self._update_standby()
+        await self._queue_records()
+
+    async def _queue_records(self) -> None:
+        async with self._queue_lock:
+            while self._records and not self.is_standby:
+                record = self._records.popleft()
+                position = self._queued_position = record.position
+                entry, payload = decode_record(record.data)
+                if position > self.ledger.position and not isinstance(entry, Tick):
+                    # Earlier entries may still change the checks, but they seldom do.
+                    self._start_checks(entry)
+                    self.key_set.start_lookup(position, entry)
+                await self._queue.put(_QueuedEntry(position, entry, payload, record.is_deferred))
+
+    def _update_standby(self) -> None:
+        archives = [peer for peer in self.peers.inbound.values() if peer.role == "gateway"]
+        was_standby, self.is_standby = (
+            self.is_standby,
+            (
+                bool(archives)
+                and all(peer.allows_standby for peer in archives)
+                and self.is_current()
+                and self._loop.time() - self._last_round_s < _MAX_STANDBY_LAG_S
+                and len(self._records) < _MAX_STANDBY_RECORD_COUNT
+            ),
+        )
+        if was_standby and not self.is_standby:
+            self._activation_event.set()
+
+    async def _follow_activations(self) -> None:
+        while True:
+            await self._activation_event.wait()
+            self._activation_event.clear()
+            self._round_event.set()  # It has withheld its shares.
+            await self._queue_records()
 
     def _handle_announcement(self, gateway_name: str, entry: Settle) -> None:
         """Verify `entry` while the log writes it. Only the logged entry can use the result."""
@@ -199,9 +243,16 @@ class Signer(Replica):
     def _get_round_entries(
         self, proposal: Proposal, after_position: int
     ) -> list[tuple[LoggedEntry, bytes]] | None:
-        return [] if self.ledger.position >= proposal.header.log_position else None
+        if self.ledger.position >= proposal.header.log_position:
+            return []
+        # `_records` must continue the ledger, so no entry may be left in `_queue`.
+        if self.is_standby and self.ledger.position >= self._queued_position:
+            return self._records.decode_round(proposal, after_position)
+        return None
 
     def _handle_new_round(self, completed: CompletedRound) -> None:
+        if self.is_standby:
+            self._records.discard_records(through_position=self.ledger.position)
         self._round_event.set()
         self._progress_event.set()
 
@@ -244,7 +295,7 @@ class Signer(Replica):
                 if peer.role == "gateway" or unsent_count >= _MAX_UNSENT_SHARE_COUNT:
                     self._send_shares(peer)
             # With its own shares, a bare threshold of signers needs no gateway to advance.
-            with suppress(ConfigError, InvalidFileError):  # `_send_shares` logs these.
+            with suppress(ConfigError, InvalidFileError):  # `_encode_shares` logs these.
                 for share in filter(None, map(self._get_share, range(first_round, last_round + 1))):
                     self._handle_share(self.name, share.message)
             await self._round_event.wait()
@@ -263,25 +314,34 @@ class Signer(Replica):
             self._handle_announcement(peer.name, query.entry)
         else:
             super()._handle_query(peer, query)
+        if isinstance(query, Poll) and peer.role == "gateway":
+            self._update_standby()
+            # One share shows the archive that this signer could take over.
+            if self.is_standby:
+                peer.send_frame(self._encode_shares([self._synced_round]))
         if isinstance(query, Poll):
             self._send_shares(peer)
 
     def _send_shares(self, peer: InboundPeer) -> None:
-        if peer.signed_round is None:
+        if peer.signed_round is None or (
+            self.is_standby and self.ledger.header.round == self.signed_header.round
+        ):
             return
         oldest_round = max(
             self.signed_header.round - RESENT_ROUND_COUNT, self.ledger.history_start.round
         )
         start = max(peer.last_shared_round, peer.signed_round, oldest_round)
         stop = min(self._synced_round, peer.signed_round + SHARE_WINDOW_ROUND_COUNT)
+        if (frames := self._encode_shares(range(start + 1, stop + 1))) and peer.send_frame(frames):
+            peer.last_shared_round = stop
+
+    def _encode_shares(self, round_numbers: Iterable[int]) -> bytes:
         try:
-            shares = [self._get_share(number) for number in range(start + 1, stop + 1)]
+            shares = list(map(self._get_share, round_numbers))
         except (ConfigError, InvalidFileError) as error:
             logger.error("cannot sign", extra={"error": error})
-            return
-        frames = b"".join([share.frame for share in shares if share])
-        if frames and peer.send_frame(frames):
-            peer.last_shared_round = stop
+            return b""
+        return b"".join([share.frame for share in shares if share])
 
     def _sign_round(self, round_number: int) -> _EncodedShare | None:
         """Return None if the policy or the guard rules out a share of `round_number`."""
