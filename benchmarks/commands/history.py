@@ -293,7 +293,7 @@ def write_history(
     )
     keys = ClusterKeys(cluster)
     workers = [keys.create_node() for _ in range(node_count)][:SEGMENT_COUNT]
-    step = answer_count // max(small_tenant_count, 1)
+    step = max(answer_count // max(small_tenant_count, 1), 1)
     factory = BatchFactory(
         cluster, keys, workers, range(1, answer_count, step)[:small_tenant_count]
     )

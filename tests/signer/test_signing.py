@@ -78,9 +78,6 @@ def test_power_loss_at_each_operation_never_yields_two_headers(cluster, clients)
             machine.process.remaining_operation_count = operation_count
         clients.start_operation(cluster.machines["gateway-0"], str(operation_count), "text")
         cluster.loop.run_for(0.3)
-        cluster.loop.run_until(
-            lambda: not any(item.process.is_alive for item in signers), timeout_s=1
-        )
         for machine in signers:
             assert not machine.process.is_alive
             machine.store = machine.store.copy(lost_write_count=len(machine.store.undo_batches))
