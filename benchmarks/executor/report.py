@@ -11,6 +11,7 @@ from venire.gateway.executor.effects import STAGE_NAMES
 
 _WINDOW_MS = 5_000
 _DRAIN_TIMEOUT_MS = 20_000
+_MAX_REJECTION_TIME_MS = 200
 
 
 def _compute_quantile(values, share):
@@ -60,7 +61,8 @@ def _describe_load(network, load):
         f"p99 {_compute_quantile(latencies_ms, 0.99):.0f} (per 5 s: {window_text})"
     )
     if failure_times_ms:
-        text += f", median rejection after {_compute_quantile(failure_times_ms, 0.5):.0f}"
+        late_count = sum(time_ms > _MAX_REJECTION_TIME_MS for time_ms in failure_times_ms)
+        text += f", {late_count} of {len(failure_times_ms)} rejections late"
     return text
 
 
