@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.waiting import wait_until_async
 from tests.transport.peers import open_connection
+from venire.runtime import run_until_first
 from venire.transport import accepting
 from venire.transport.framing import encode_frame
 from venire.transport.tls import create_client_context, create_server_context
@@ -140,3 +141,20 @@ async def test_pause_of_the_listener_ends_no_handshake(server_files, client_file
         time.sleep(3.1)
         await asyncio.sleep(0.01)
         await assert_echo(connection)
+
+
+async def test_plain_connection_is_lost_after_its_handshake_task_is_cancelled():
+    class EvictedConnection(asyncio.Protocol):
+        def connection_made(self, transport):
+            for task in listener._hosts:
+                task.cancel()
+
+        def connection_lost(self, exc):
+            lost_event.set()
+
+    listener, lost_event = accepting.Listener(EvictedConnection, ssl_context=None), asyncio.Event()
+    server_socket = socket.create_server(("127.0.0.1", 0))
+    server_socket.setblocking(False)
+    socket.create_connection(server_socket.getsockname()).close()
+    async with asyncio.timeout(10):
+        await run_until_first(listener.serve_sockets([server_socket]), lost_event.wait())

@@ -122,7 +122,10 @@ class Listener:
         try:
             context = self._ssl_context() if callable(self._ssl_context) else self._ssl_context
             if context is None:
-                await self._loop.connect_accepted_socket(lambda: connection, peer_socket)
+                # If this is cancelled, uvloop closes the socket without calling `connection_lost`.
+                await asyncio.shield(
+                    self._loop.connect_accepted_socket(lambda: connection, peer_socket)
+                )
             else:
                 await self._accept_tls(connection, peer_socket, context)
             if isinstance(connection, AnonymousConnection):
