@@ -48,11 +48,11 @@ def run_cluster(directory, **options):
         cluster.down()
 
 
-def create_session(config, timeout_s):
+def create_session(config, timeout_s, *, limit=500):
     context = ssl.create_default_context(cafile=config.ca_path)
     return aiohttp.ClientSession(
         headers={"Authorization": f"Bearer {config.api_key}"},
-        connector=aiohttp.TCPConnector(limit=500, ssl=context),
+        connector=aiohttp.TCPConnector(limit=limit, ssl=context),
         timeout=aiohttp.ClientTimeout(total=timeout_s),
     )
 
@@ -124,12 +124,17 @@ def describe_latencies(futures):
     return text
 
 
-def read_loop_time_s(cluster):
-    """Return the mean CPU time of the archives' processes."""
+def list_archives(cluster):
     statuses = cluster.list_processes("gateway")[:LEDGER_GATEWAY_COUNT]
     children = (child for item in statuses for child in psutil.Process(item.pid).children())
-    archives = (child for child in children if child.name() == "archive")
-    return sum(sum(archive.cpu_times()[:2]) for archive in archives) / len(statuses)
+    return [child for child in children if child.name() == "archive"]
+
+
+def read_loop_time_s(cluster):
+    """Return the mean CPU time of the archives' main threads."""
+    archives = list_archives(cluster)
+    threads = (item for archive in archives for item in archive.threads() if item.id == archive.pid)
+    return sum(item.user_time + item.system_time for item in threads) / LEDGER_GATEWAY_COUNT
 
 
 @click.group(help=__doc__)

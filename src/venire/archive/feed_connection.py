@@ -1,7 +1,8 @@
 """An archive's end of the connection to one gateway, which is its own or another."""
 
-from collections.abc import Callable, Iterable
-from itertools import filterfalse
+from collections.abc import Callable, Iterable, Sequence
+from itertools import compress, filterfalse
+from operator import not_
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -70,9 +71,8 @@ class FeedConnection(MessageConnection[Any]):
             for call in message.calls:
                 parts.handle_call(self, call)
         elif isinstance(message, feed.LookUpKeys):
-            keys = self._list_bound_keys(message.request_keys)
+            keys = self._look_up_keys(message.request_keys)
             self._send_or_abort(feed.BoundKeys(message.lookup_id, keys))
-            self._watch_keys(filterfalse(set(keys).__contains__, message.request_keys))
         elif isinstance(message, feed.Subscribe):
             self._subscribe_gateway(message.after_round)
         else:
@@ -179,15 +179,21 @@ class FeedConnection(MessageConnection[Any]):
         """Return what a subscriber needs in order to check its tenants against `header`."""
         return b"", b""
 
-    def _list_bound_keys(self, keys: tuple[bytes, ...]) -> tuple[bytes, ...]:
-        """The subscriber may have lost its own pending requests, which a retry then restores."""
-        ledger = self._follower.ledger
-        pending, outcomes = ledger.requests.pending, ledger.tables.outcomes.get_many(keys)
-        return tuple(
-            key
-            for key, outcome in zip(keys, outcomes, strict=True)
-            if outcome is not None or (key in pending and pending[key].gateway != self.name)
-        )
+    def _look_up_keys(self, keys: Sequence[bytes]) -> tuple[bytes, ...]:
+        """Return the keys for `BoundKeys`, and watch the unbound ones.
+
+        The subscriber may have lost its own pending requests, which a retry then restores.
+        """
+        ledger, bound_keys = self._follower.ledger, list[bytes]()
+        accepts = ledger.requests.pending.accepts_by_key
+        if pending_keys := [*filter(accepts.__contains__, keys)]:
+            bound_keys += (key for key in pending_keys if accepts[key].gateway != self.name)
+            keys = [*filterfalse(accepts.__contains__, keys)]
+        if any(outcomes := ledger.tables.outcomes.get_many(keys)):
+            bound_keys += compress(keys, outcomes)
+            keys = [*compress(keys, map(not_, outcomes))]
+        self._watch_keys(keys)
+        return tuple(bound_keys)
 
     def _list_unbound_keys(self, entries: list[LoggedEntry]) -> list[bytes]:
         get_state = self._follower.ledger.requests.get_state

@@ -37,6 +37,7 @@ from venire.protocol.epochs import Epoch
 from venire.protocol.header import Header
 from venire.protocol.limits import MAX_GATEWAY_COUNT
 from venire.protocol.merkle import MerkleTree
+from venire.protocol.payloads import decode_mask
 from venire.protocol.policy import Policy
 from venire.replica.checkpoints import backfill
 from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
@@ -107,9 +108,12 @@ class Follower(Replica):
         is_time_advancing = self._loop.time() - self._log_second_time_s < _LOG_TIME_TIMEOUT_S
         return super().is_current() and is_time_advancing
 
+    def measure_lag_ms(self) -> float:
+        """Return the age of the latest round, which grows if this archive or the beacon is slow."""
+        return self._log_clock.estimate_time_ms() - self.ledger.time_ms
+
     def is_lagging(self) -> bool:
-        """Return whether the latest round is old, because this archive or the beacon is slow."""
-        return self._log_clock.estimate_time_ms() - self.ledger.time_ms > _MAX_LAG_MS
+        return self.measure_lag_ms() > _MAX_LAG_MS
 
     def can_write(self) -> bool:
         """Return whether this gateway may execute, count and erase requests."""
@@ -165,11 +169,19 @@ class Follower(Replica):
         self, update: RoundUpdate, settles: Sequence[LoggedEntry]
     ) -> MerkleTree | None:
         """Return None unless, under the lease, `settles` certified only unerased requests."""
+
+        def has_no_erasure(logged: LoggedEntry) -> bool:
+            if update.completed.header.rules_version < 4:
+                return self.uses_all_items(logged)
+            leaf = update.completed.settled_leaves.get(logged.position)
+            dropped_mask = self.ledger.erasures.get_dropped_mask(logged.position)
+            return not (leaf and dropped_mask & decode_mask(leaf.certified))
+
         if (
             update.is_single_round
             and self.lease.is_valid()
             and update.epoch.policy.pruned_round == self.get_epoch().policy.pruned_round
-            and all(map(self.uses_all_items, settles))
+            and all(map(has_no_erasure, settles))
         ):
             return self.ledger.get_outcome_tree(update.completed.header.round)
         return None

@@ -91,6 +91,7 @@ class LocalFeedConnection(FeedConnection):
             serving_reports=self._follower.get_serving_reports(),
             served_model_ids=self.status.served_model_ids,
             is_congested=self.status.is_congested,
+            lag_ms=self._follower.measure_lag_ms(),
         ):
             self._parts.round_index.adopted_keys.update(
                 request.key for request in requests if request.origin != self.name

@@ -9,7 +9,7 @@ execution.
 
 from bisect import bisect_right
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from hashlib import sha256
 from operator import itemgetter
@@ -20,7 +20,8 @@ from venire.archive.reads.answers import AnswerReader
 from venire.errors import VenireError
 from venire.feed.local import AdoptedRequest
 from venire.ledger.ledger import CompletedRound, Ledger
-from venire.protocol.entries import Accept, Settle
+from venire.ledger.pending import OpenAccept
+from venire.protocol.entries import Settle
 from venire.protocol.header import Header
 from venire.protocol.limits import SETTLE_WINDOW_MS
 
@@ -37,6 +38,8 @@ _REPORT_DELAY_MS: Final = 300
 # took from commit to settlement. If the pool is slow for all, a duplicate only slows it further.
 _CHECK_DURATION_FACTOR: Final = 4
 _CHECK_SAMPLE_COUNT: Final = 5
+# The rounds of an idle network are up to 600 ms apart.
+_MAX_NORMAL_LAG_MS: Final = 1_000
 # Decrypting and queuing this many requests blocks the loop for about 10 ms.
 _MAX_ADOPTIONS_PER_CALL: Final = 1024
 _MAX_INSPECTIONS_PER_CALL: Final = 1024
@@ -49,9 +52,6 @@ class _OpenAccept:
     # The gateway that should be executing it, as far as this one knows.
     owner: str
     model_id: bytes
-    request_keys: Sequence[bytes]
-    # The latest deadline is first. Finished requests are removed from the end.
-    keys_by_deadline: list[bytes]
     assignment_time_ms: int
     is_abandoned: bool = False  # By its origin.
     # The owner does not time out until then. Progress and outcomes can only postpone that.
@@ -97,17 +97,18 @@ class Takeover:
         self._check_durations_ms = deque([0], maxlen=_CHECK_SAMPLE_COUNT)
         self._header = ledger.header
         self._is_stale = True
+        self._lag_time_ms = 0  # When this archive last lagged.
+        self._report_times_ms: dict[str, int] = {}  # When each other gateway was last live.
 
     def handle_round(self, completed: CompletedRound) -> None:
         self._is_stale |= completed.header.round != self._header.round + 1
         self._header = header = completed.header
         requests = self._ledger.requests
         for logged in () if self._is_stale else completed.entries:
-            entry = logged.entry
             # A waiting request is usually bound and certified in one round.
-            if isinstance(entry, Accept) and logged.position in requests.open_accepts:
-                self._add_accept(logged.position, entry)
-            elif logged.is_valid and isinstance(entry, Settle):
+            if accept := requests.open_accepts.get(logged.position):
+                self._add_accept(accept)
+            elif logged.is_valid and isinstance(logged.entry, Settle):
                 expiry_ms = self._ledger.tables.settled_commits[logged.position].expiry_ms
                 self._check_durations_ms.append(header.time_ms + SETTLE_WINDOW_MS - expiry_ms)
         if self._accepts and completed.finished_keys and not self._is_stale:
@@ -127,16 +128,26 @@ class Takeover:
         serving_reports: Mapping[str, bool],
         served_model_ids: Collection[bytes],
         is_congested: bool,
+        lag_ms: float,
     ) -> list[AdoptedRequest]:
         """Return requests for the gateway. Call it periodically while the ledger is current.
 
         Another gateway's requests are adopted only for `served_model_ids`. If the whole pool is
-        slow, no gateway serves, and so none slows it further by duplicates.
+        slow, no gateway serves, and so none slows it further by duplicates. Gateways wait for
+        their archives' rounds, so a large `lag_ms` explains their stalls and reconnections.
         """
         if self._is_stale:
             if self._header.round < self._ledger.header.round:
                 return []
             self._load_accepts()
+        time_ms = self._header.time_ms
+        self._report_times_ms |= dict.fromkeys(serving_reports, time_ms)
+        min_time_ms = time_ms - _MIN_PROGRESS_TIMEOUT_MS
+        if lag_ms > _MAX_NORMAL_LAG_MS:
+            self._lag_time_ms = time_ms
+            names = [name for name, item in self._report_times_ms.items() if item > min_time_ms]
+            serving_reports = {**dict.fromkeys(names, False), **serving_reports}
+        is_congested |= self._lag_time_ms > min_time_ms
         min_wait_ms = _CHECK_DURATION_FACTOR * median(self._check_durations_ms)
         min_wait_ms = (
             _MAX_PROGRESS_TIMEOUT_MS if is_congested else max(min_wait_ms, _REPORT_DELAY_MS)
@@ -161,26 +172,22 @@ class Takeover:
     def _load_accepts(self) -> None:
         self._accepts.clear()
         self._rotation.clear()
-        for position in self._ledger.requests.open_accepts:
-            entry = self._ledger.tables.entries[position].entry
-            assert isinstance(entry, Accept)
-            self._add_accept(position, entry)
+        for position, accept in self._ledger.requests.open_accepts.items():
+            self._add_accept(accept)
             # The gateway may have restarted. It skips the requests that it still executes.
-            self._accepts[position].is_abandoned = entry.gateway == self._name
+            self._accepts[position].is_abandoned = accept.gateway == self._name
         self._is_stale = False
 
-    def _add_accept(self, position: int, entry: Accept) -> None:
-        deadlines = zip(entry.deadlines_ms, entry.request_keys, strict=True)
-        self._accepts[position] = _OpenAccept(
-            position=position,
-            origin=entry.gateway,
-            owner=entry.gateway,
-            model_id=entry.model_id,
-            request_keys=entry.request_keys,
-            keys_by_deadline=[key for _, key in sorted(deadlines, reverse=True)],
+    def _add_accept(self, accept: OpenAccept) -> None:
+        self._accepts[accept.position] = _OpenAccept(
+            position=accept.position,
+            origin=accept.gateway,
+            owner=accept.gateway,
+            model_id=accept.model_id,
             assignment_time_ms=self._header.time_ms,
+            min_timeout_time_ms=self._header.time_ms + _MIN_PROGRESS_TIMEOUT_MS,
         )
-        self._rotation.append(self._accepts[position])
+        self._rotation.append(self._accepts[accept.position])
 
     def _record_progress(self, header: Header) -> None:
         for run in self._ledger.outcomes.list_round_runs(header.round):
@@ -202,8 +209,8 @@ class Takeover:
         is_serving = serving_reports.get(accept.owner)
         if (
             accept.owner == self._name
-            or (is_serving and not self._has_timed_out(accept))
             or (is_serving is not None and time_ms < accept.assignment_time_ms + min_wait_ms)
+            or (is_serving and not self._has_timed_out(accept))
         ):
             return
         succession = self._list_succession(accept)
@@ -229,10 +236,8 @@ class Takeover:
         return self._header.time_ms > accept.min_timeout_time_ms
 
     def _compute_timeout_time_ms(self, accept: _OpenAccept) -> float:
-        assignment_time_ms, deadline_ms = (
-            accept.assignment_time_ms,
-            self._find_earliest_deadline(accept),
-        )
+        assignment_time_ms = accept.assignment_time_ms
+        deadline_ms = self._ledger.requests.open_accepts[accept.position].find_earliest_deadline()
         ownership_ms = max(
             _MAX_OWNERSHIP_SHARE * (deadline_ms - assignment_time_ms), _MIN_PROGRESS_TIMEOUT_MS
         )
@@ -241,13 +246,6 @@ class Takeover:
         timeout_ms = _PROGRESS_TIMEOUT_SHARE * (deadline_ms - start_time_ms)
         timeout_ms = min(max(timeout_ms, _MIN_PROGRESS_TIMEOUT_MS), _MAX_PROGRESS_TIMEOUT_MS)
         return min(assignment_time_ms + ownership_ms, start_time_ms + timeout_ms)
-
-    def _find_earliest_deadline(self, accept: _OpenAccept) -> int:
-        """Return that of the pending requests, of which `accept` must have one."""
-        pending = self._ledger.requests.pending
-        while accept.keys_by_deadline[-1] not in pending:
-            accept.keys_by_deadline.pop()
-        return pending[accept.keys_by_deadline[-1]].deadline_ms
 
     def _list_succession(self, accept: _OpenAccept) -> list[str]:
         names = {spec.name for spec in self._ledger.membership.epoch.policy.list_ledger_gateways()}
@@ -258,10 +256,9 @@ class Takeover:
         return [accept.origin, *others]
 
     def _read_requests(self, accept: _OpenAccept) -> Iterator[AdoptedRequest]:
-        for key in accept.request_keys:
-            state = self._ledger.requests.pending.get(key)
-            if state is None or state.accept_position != accept.position:
-                continue
+        pending = self._ledger.requests.open_accepts[accept.position]
+        for key in pending.pending_indices:
+            state = pending.build_request(key)
             try:
                 stored = self._reader.read_input(key, state)
             except VenireError:

@@ -22,6 +22,7 @@ from venire.feed.tenant_directory import TenantDirectory
 from venire.gateway.admission.binder import RequestBinder
 from venire.gateway.admission.inputs import BULK_DEADLINE_MS, build_request
 from venire.gateway.admission.lookups import BindingLookups
+from venire.gateway.admission.missed_outcomes import MissedOutcomes
 from venire.gateway.admission.own_answers import OwnAnswers
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.gateway.admission.service import RequestService
@@ -42,7 +43,7 @@ from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.operations import OperationService
 from venire.gateway.source.calls import RemoteCalls
-from venire.gateway.source.connection import ArchiveConnection, SourceConnection
+from venire.gateway.source.connection import ArchiveConnection
 from venire.gateway.source.rounds import RemoteStore
 from venire.gateway.source.selection import Sources
 from venire.gateway.usage_publisher import UsagePublisher
@@ -82,7 +83,6 @@ class Gateway:
         network_id = genesis.compute_network_id()
         self._archive = archive
         self._sources = Sources(config, archive, self)
-        self._round_source: SourceConnection | None = None  # That of the latest round.
         store = self.store = RemoteStore(config, genesis, self._sources, children.pools)
         self._calls = RemoteCalls(self._sources)
         # The peer port is the archive's. Without one, it only accepts subscriptions to reports.
@@ -97,6 +97,8 @@ class Gateway:
         self._confirmed_round = 0
         binder = RequestBinder(store, keyring, self._tasks)
         self._own_answers = OwnAnswers(store, self._calls, keyring)
+        lookups = BindingLookups(self._sources)
+        self._missed_outcomes = MissedOutcomes(self._sources, lookups, self._own_answers)
         registrar = self.registrar = Registrar(
             store, store.invite_keys, archive.send_message if archive else None
         )
@@ -133,7 +135,7 @@ class Gateway:
         )
         self._requests = RequestService(
             store=store,
-            lookups=BindingLookups(self._sources),
+            lookups=lookups,
             unappended=self._unappended,
             scheduler=self.driver.executor.scheduler,
             keyring=keyring,
@@ -253,9 +255,6 @@ class Gateway:
         self._secret_file.apply_policy(self.store.get_epoch().policy)
         completed = update.completed
         self.registrar.handle_round()
-        if self._sources.selected is not self._round_source:  # Outcomes may go unreported.
-            self._round_source = self._sources.selected
-            self._own_answers.release_reads()
         # An `Accept` whose append seemed to fail has bound requests whose texts are gone from here.
         if missing_keys := set(completed.bound_keys).difference(
             self.driver.requests, completed.finished_keys
@@ -269,6 +268,7 @@ class Gateway:
         # These two need the requests that the driver is about to remove.
         self._unappended.handle_round(update)
         self._own_answers.handle_round(update)
+        self._missed_outcomes.handle_round(update)
         self.driver.handle_round(
             RoundSummary(
                 SignedHeader(completed.header, update.signature),
@@ -307,6 +307,8 @@ class Gateway:
                 keys = [key for key, item in requests.items() if item.deadline_ms < time_ms]
                 self.driver.remove_requests(keys)
                 self._own_answers.release_reads(keys)
+            if not self.store.is_serving:  # Another gateway may have finished the requests.
+                self._missed_outcomes.request_lookup()
             # A source that withholds or forges draws may be the cause.
             is_stalled = self.driver.is_stalled()
             stalled_interval_count = stalled_interval_count + 1 if is_stalled else 0
@@ -328,8 +330,8 @@ class Gateway:
             base_times = self.driver.executor.scheduler.delays.base_times
             base_times.log_round_trip_ms = self.store.lease.estimate_log_round_trip_ms()
             self._unappended.release_waiting_requests()
-            if not self.store.is_serving:  # Another gateway may finish the requests.
-                self._own_answers.release_reads()
+            if not (self._sources.selected or self.store.is_advancing()):  # They get 503.
+                self._own_answers.release_reads(self._own_answers.list_waiting_keys())
             self._history.check_catch_up()
             self._update_frontends()
             await sleep_aligned(_HEALTH_INTERVAL_S)

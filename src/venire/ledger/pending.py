@@ -46,6 +46,10 @@ class OpenAccept:
             self.gateway,
         )
 
+    def find_earliest_deadline(self) -> int:
+        indices = self.pending_indices.values()
+        return min(*map(self._deadlines_ms.__getitem__, indices), self._max_deadline_ms)
+
     def count_matching_leaves(self, settle: Settle, first_leaf_index: int) -> int:
         """Return how many leaves from `first_leaf_index` on certify consecutive requests here."""
         if settle.evidence.model_id != self.model_id:

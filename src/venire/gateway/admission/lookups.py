@@ -1,4 +1,4 @@
-"""Asks the source which submissions are retries, before they are admitted and executed."""
+"""Asks the source which submissions are retries, and which bound requests have ended unreported."""
 
 import asyncio
 import time
@@ -23,7 +23,8 @@ _MAX_BURST_COUNT: Final = 50_000
 class BindingLookups:
     """A submission without a lookup is handled as a new request.
 
-    If it is a retry, that costs an execution, but its result is the same.
+    If it is a retry, that costs an execution, but its result is the same. A source gets no further
+    lookups until it has answered those that timed out.
     """
 
     def __init__(self, sources: Sources) -> None:
@@ -41,7 +42,11 @@ class BindingLookups:
     ) -> None:
         """Call `callback` once `SourceConnection.bound_keys` covers the keys, or cannot."""
         source = self._sources.selected
-        if source and self._buckets[tenant_id].take_token(time.monotonic(), len(request_keys)):
+        if (
+            source
+            and source.answered_lookup_id >= source.expired_lookup_id
+            and self._buckets[tenant_id].take_token(time.monotonic(), len(request_keys))
+        ):
             if not self._callbacks:
                 self._loop.call_soon(self._send_lookups, source)
             self._unsent_keys += request_keys
@@ -49,20 +54,32 @@ class BindingLookups:
         else:
             callback()
 
+    def send_lookups(
+        self, source: SourceConnection, request_keys: Sequence[bytes], callback: Callable[[], None]
+    ) -> int | None:
+        """Call `callback` after the last reply, and return its ID, or None if it was not sent."""
+        for chunk in split_chunks(request_keys, feed.MAX_LOOKUP_KEY_COUNT):
+            lookup_id = next(self._lookup_ids)
+            if not source.send_message(feed.LookUpKeys(lookup_id, tuple(chunk))):
+                return None
+        source.lookup_handlers[lookup_id] = callback  # The source answers in order.
+        return lookup_id
+
     def _send_lookups(self, source: SourceConnection) -> None:
+        def expire_lookups() -> None:
+            if lookup_id is not None:
+                del source.lookup_handlers[lookup_id]
+                source.expired_lookup_id = lookup_id
+            finish_lookups()
+
         def finish_lookups() -> None:
-            del source.lookup_handlers[lookup_id]
             timer.cancel()
             for callback in callbacks:
                 callback()
 
         keys, callbacks = tuple(self._unsent_keys), self._callbacks
         self._unsent_keys, self._callbacks = [], []
-        for chunk in split_chunks(keys, feed.MAX_LOOKUP_KEY_COUNT):
-            lookup_id = next(self._lookup_ids)
-            is_sent = source.send_message(feed.LookUpKeys(lookup_id, tuple(chunk)))
-        # The source answers in order.
-        source.lookup_handlers[lookup_id] = finish_lookups
+        lookup_id = self.send_lookups(source, keys, finish_lookups)
         timer: asyncio.TimerHandle = self._loop.call_later(
-            _LOOKUP_TIMEOUT_S if is_sent else 0, finish_lookups
+            0 if lookup_id is None else _LOOKUP_TIMEOUT_S, expire_lookups
         )

@@ -25,7 +25,7 @@ from venire.protocol.entries import Commit, Entry, Evict, EvictProven, Settle
 from venire.protocol.evidence import Evidence
 from venire.protocol.header import SignedHeader
 from venire.protocol.merkle import MerkleTree
-from venire.protocol.payloads import encode_mask
+from venire.protocol.payloads import decode_mask
 from venire.protocol.requests import build_input_tree, compute_certified_leaf, compute_settled_leaf
 from venire.tenancy.keyring import Keyring, UnreadablePayloadError
 
@@ -38,6 +38,7 @@ class _Submission(NamedTuple):
     caller: Caller
     read: Read
     request: Request
+    gap_count: int  # That of `OwnAnswers` when it began to wait.
 
 
 class _Settlement(NamedTuple):
@@ -56,6 +57,7 @@ class OwnAnswers:
         self._store = store
         self._reads = reads
         self._keyring = keyring
+        self.gap_count = 0  # How often the sources may have omitted rounds.
         self._submissions: dict[bytes, _Submission] = {}  # By request key.
         # By commitment: the round of each own `Commit`.
         self._draws: OrderedDict[bytes, RoundUpdate] = OrderedDict()
@@ -77,7 +79,7 @@ class OwnAnswers:
         """
         if read.is_waiting and (is_bound_on_arrival or request.key in self._settling_keys):
             self.release_reads([request.key])
-            self._submissions[request.key] = _Submission(caller, read, request)
+            self._submissions[request.key] = _Submission(caller, read, request, self.gap_count)
         else:
             self.start_read(caller, read, is_appended=True)
 
@@ -89,9 +91,12 @@ class OwnAnswers:
         self._discard_submission(caller, call)
         self._reads.cancel_read(caller, call)
 
-    def release_reads(self, request_keys: Iterable[bytes] | None = None) -> None:
-        """Pass the reads of `request_keys`, or all of them, to the store."""
-        for key in [*self._submissions] if request_keys is None else request_keys:
+    def list_waiting_keys(self) -> list[bytes]:
+        return [*self._submissions]
+
+    def release_reads(self, request_keys: Iterable[bytes]) -> None:
+        """Pass the reads of `request_keys` to the store."""
+        for key in request_keys:
             if submission := self._submissions.pop(key, None):
                 self._reads.start_read(submission.caller, submission.read, is_appended=False)
 
@@ -121,9 +126,15 @@ class OwnAnswers:
                     self._add_settlement(logged.position, entry, leaf, update)
                 if draw and (tree := self._store.read_unerased_outcomes(update, [logged])):
                     with suppress(UnreadablePayloadError):
-                        self._answer_batch(entry, payload, draw, update, tree)
+                        self._answer_batch(entry, payload, draw, update, tree, leaf)
+                # An omitted round may have shown that the `Accept` of a key bound nothing.
+                self.release_reads(
+                    item.request.key
+                    for item in filter(None, map(self._submissions.get, entry.request_keys))
+                    if logged.is_valid and item.gap_count != self.gap_count
+                )
         if self._submissions:
-            self.release_reads(update.completed.finished_keys if update.is_single_round else None)
+            self.release_reads(update.completed.finished_keys)
 
     def _add_settlement(
         self, position: int, entry: Settle, leaf: SettledLeaf, update: RoundUpdate
@@ -152,6 +163,7 @@ class OwnAnswers:
         draw: RoundUpdate,
         update: RoundUpdate,
         tree: MerkleTree,
+        settled: SettledLeaf | None,
     ) -> None:
         evidence, header, commitments = (
             entry.evidence,
@@ -181,13 +193,13 @@ class OwnAnswers:
         outcome_indices = {leaf: index for index, leaf in enumerate(tree.leaves)}
         certified = settled_leaf = b""
         if header.rules_version >= 4:
-            # The store returns the tree only if the entry has certified every leaf.
-            certified = encode_mask((1 << len(entry.request_keys)) - 1)
+            certified = settled.certified if settled else b""
             settled_leaf = compute_settled_leaf(evidence_hash=evidence_hash, certified=certified)
+        mask = decode_mask(certified) if settled_leaf else -1
         for leaf_index, key in enumerate(entry.request_keys):
-            if (submission := self._submissions.get(key)) is None:
+            if (submission := self._submissions.get(key)) is None or not mask >> leaf_index & 1:
                 continue
-            caller, read, request = submission
+            caller, read, request, _ = submission
             leaf = settled_leaf or compute_certified_leaf(
                 request_key=key,
                 input_commitment=request.input_commitment,

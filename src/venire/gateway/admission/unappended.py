@@ -19,11 +19,13 @@ from venire.gateway.admission.groups import Group
 from venire.gateway.admission.own_answers import OwnAnswers
 from venire.gateway.driver import Driver
 from venire.gateway.executor.fair_queue import get_flow_key
+from venire.gateway.executor.latency import MAX_SLOWDOWN
 from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.monitoring.health import Health
 from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.entries import Accept
+from venire.protocol.limits import MAX_CERTIFIED_BATCH_SIZE
 
 # Shedding this many requests blocks the loop for about 10 ms.
 _MAX_SHED_COUNT: Final = 2048
@@ -72,8 +74,10 @@ class UnappendedRequests:
         self._requests[key] = _Unappended(group, read, {})
         self._binder.unbound[key] = request
         if group.outlives_call and read.is_waiting:
+            # A window that has just grown overstates the capacity, and a bound item cannot be shed.
+            is_loaded = len(self._driver.requests) >= MAX_CERTIFIED_BATCH_SIZE
             request.is_behind_backlog = self._scheduler.has_long_backlog(
-                get_flow_key(request), options.timeout_ms
+                get_flow_key(request), options.timeout_ms / (MAX_SLOWDOWN if is_loaded else 1)
             )
         self._driver.add_request(request)
         if group.outlives_call and not request.is_behind_backlog:
@@ -145,13 +149,16 @@ class UnappendedRequests:
             self._expire_request(key)
         served_model_ids = self._health.served_model_ids
         if len(served_model_ids) < len(self._health.serving_errors):
-            self._binder.bind_requests(
-                [
-                    key
-                    for key, request in self._binder.unbound.items()
-                    if request.model_id not in served_model_ids and not self._is_overloaded(request)
-                ]
-            )
+            requests = [
+                request
+                for request in self._binder.unbound.values()
+                if request.model_id not in served_model_ids and not self._is_overloaded(request)
+            ]
+            self._binder.bind_requests(item.key for item in requests if not item.is_behind_backlog)
+            # No gateway would finish a whole backlog in time, so its IDs stay free for a retry.
+            for request in [item for item in requests if item.is_behind_backlog][:_MAX_SHED_COUNT]:
+                if detail := self._health.find_model_error(request.model_id):
+                    self._drop_requests([request.key], errors.UnavailableError(detail))
 
     async def run(self) -> None:
         while True:
@@ -185,13 +192,16 @@ class UnappendedRequests:
             is_whole = len(keys) == group.admitted_count
         detail = "the gateway could not finish the request in time"
         error: errors.RequestError
-        if self._is_overloaded(request) and is_whole:
+        if request.is_behind_backlog or (self._is_overloaded(request) and is_whole):
             error = errors.OverloadedError(detail)
         elif group.options.is_reusable:
             error = errors.UnavailableError(f"{detail}; a retry reuses the finished texts")
         else:
             self._binder.bind_requests(keys)
             return
+        self._drop_requests(keys, error)
+
+    def _drop_requests(self, keys: list[bytes], error: errors.RequestError) -> None:
         self._driver.remove_requests(keys)
         for key in keys:
             for caller, call_id in self._pop_request(key).reads:

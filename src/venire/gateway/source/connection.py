@@ -73,6 +73,7 @@ class SourceConnection(MessageConnection[Any]):
         # The latest results of lookups, and by ID what to call after each outstanding one.
         self.bound_keys: OrderedDict[bytes, None] = OrderedDict()
         self.lookup_handlers: dict[int, Callable[[], None]] = {}
+        self.answered_lookup_id = self.expired_lookup_id = -1  # The latest of each.
 
     def is_live(self) -> bool:
         return self.is_open and self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
@@ -116,7 +117,8 @@ class SourceConnection(MessageConnection[Any]):
             self.bound_keys.move_to_end(key)
         while len(self.bound_keys) > _MAX_BOUND_KEY_COUNT:
             self.bound_keys.popitem(last=False)
-        if handle_lookup := self.lookup_handlers.get(message.lookup_id):
+        self.answered_lookup_id = message.lookup_id
+        if handle_lookup := self.lookup_handlers.pop(message.lookup_id, None):
             handle_lookup()
 
 

@@ -93,10 +93,13 @@ class RemoteStore:
             self._records = sources.archive.records
             sources.latest_round = stored.signed_header.header.round
 
+    def is_advancing(self) -> bool:
+        return self._loop.time() - self._round_time_s < STALL_TIMEOUT_S
+
     def is_current(self) -> bool:
-        is_advancing = self._loop.time() - self._round_time_s < STALL_TIMEOUT_S
         source = self._sources.selected
-        return is_advancing and self._can_append and bool(source and source.heartbeat.is_current)
+        has_current_source = bool(source and source.heartbeat.is_current)
+        return self.is_advancing() and self._can_append and has_current_source
 
     def get_epoch(self) -> Epoch:
         return self._epoch
