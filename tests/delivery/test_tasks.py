@@ -68,16 +68,15 @@ async def test_gateway_sends_directly_within_its_budget(network):
 
 
 @pytest.mark.parametrize("is_published", [False, True])
-async def test_task_goes_directly_rather_than_wait_for_backlogged_caches(network, is_published):
+async def test_task_waits_for_busy_caches_rather_than_exceed_the_direct_budget(
+    network, is_published
+):
     network.start_gateway()
     nodes, _, task = await network.add_nodes(6), await network.add_caches(6), network.build_task()
     network.sender.prepare_inputs(task, len(nodes) * is_published)
     for cache in network.sender._pool.working_set:
-        cache.reserve_time(20 * cache.bytes_per_s)
-    assert not (await network.run_task(nodes, task)).cached_keys
-    for cache in network.sender._pool.working_set:
-        cache.idle_time_s = 0
-    assert (await network.run_task(nodes)).cached_keys
+        cache.reserve_time(cache.bytes_per_s)
+    assert len((await network.run_task(nodes, task)).cached_keys) == 6
 
 
 @pytest.mark.parametrize("has_streams", [False, True])

@@ -37,9 +37,6 @@ _PROBE_TTL_MS: Final = 5_000
 _RATE_SHARE: Final = 0.75
 # The caches that can serve all recipients in this time are equally good.
 _TARGET_TIME_S: Final = 0.15
-# A task goes directly rather than wait this long for a cache. Otherwise the caches' queues would
-# close the window, however much of the uplink is free.
-_MAX_QUEUE_TIME_S: Final = 2 * _TARGET_TIME_S
 # Nodes learn of a change of the working set within this time.
 CONNECT_INTERVAL_S: Final = 8.0
 _MIN_BACKOFF_S: Final = 10.0
@@ -67,9 +64,6 @@ class Cache:
 
     def estimate_service_time_s(self, size_bytes: float, now_s: float) -> float:
         return max(self.idle_time_s - now_s, 0) + size_bytes / self.bytes_per_s
-
-    def is_backlogged(self) -> bool:
-        return self.idle_time_s - time.monotonic() > _MAX_QUEUE_TIME_S
 
     def reserve_time(self, size_bytes: float) -> None:
         now_s = time.monotonic()

@@ -279,10 +279,8 @@ class TaskSender:
             )
             blob = self._blobs[template] = _TaskBlob(data, is_within_budget)
             asyncio.get_running_loop().call_later(ttl_s, self._blobs.pop, template)
-        if blob.publication and (holders := self._publisher.list_holders(blob.publication)):
-            # The batches that were drawn since its publication may have filled their queues.
-            free_count = sum([not cache.is_backlogged() for cache in holders])
-            return blob.publication if free_count >= blob.publication.data_stripe_count else None
+        if self._publisher.list_holders(blob.publication):
+            return blob.publication
         size_bytes = len(blob.data)
         if (
             blob.is_within_budget
@@ -292,9 +290,6 @@ class TaskSender:
             return None
         usable_caches = self._pool.list_usable_caches()
         max_count = min(count_stripes(size_bytes), len(usable_caches))
-        usable_caches = [cache for cache in usable_caches if not cache.is_backlogged()]
-        if len(usable_caches) < min(max_count, count_stripes(0)):
-            return None
         for count in range(max_count, 0, -1):
             data_count = count_data_stripes(count)
             load_bytes = size_bytes * recipient_count / data_count
