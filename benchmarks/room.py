@@ -1,11 +1,12 @@
 """Time the review of a room on a local network, its repetition and its verification.
 
-Usage: python -m benchmarks.room SOURCE_DIRECTORY CONTRACT_COUNT [REVIEW_OPTION ...]
+Usage: python -m benchmarks.room SOURCE_DIRECTORY COUNT [--median-length N] [REVIEW_OPTION ...]
 
 Each contract is a random run of lines of the .txt files in SOURCE_DIRECTORY, with about the
 distribution of CUAD's sizes. Memory is the peak proportional set size of the command's processes.
 """
 
+import argparse
 import os
 import resource
 import sys
@@ -26,11 +27,11 @@ SAMPLE_INTERVAL_S = 1
 POLL_INTERVAL_S = 0.1
 
 
-def write_room(source_directory, directory, contract_count):
+def write_room(source_directory, directory, contract_count, median_length):
     text = "\n".join(path.read_text() for path in sorted(source_directory.glob("*.txt")))
     random = Random(0)
     for index in range(contract_count):
-        length = min(int(MEDIAN_LENGTH * random.lognormvariate(0, LENGTH_SIGMA)), len(text))
+        length = min(int(median_length * random.lognormvariate(0, LENGTH_SIGMA)), len(text))
         start = text.rfind("\n", 0, random.randint(0, len(text) - length)) + 1
         path = directory / f"{index // 100}" / f"{index}.txt"
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -55,7 +56,7 @@ def report_first_results(process, log_file, output_directory, start_s):
     while checks and process.poll() is None:
         time.sleep(POLL_INTERVAL_S)
         for name in [name for name, check in checks.items() if check()]:
-            print(f"First {name}: {time.monotonic() - start_s:.1f} s")
+            print(f"First {name}: {time.monotonic() - start_s:.1f} s", flush=True)
             del checks[name]
 
 
@@ -84,14 +85,19 @@ def measure_command(name, *arguments, output_directory=None):
 
 
 def main():
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("source_directory", type=Path)
+    parser.add_argument("contract_count", type=int)
+    parser.add_argument("--median-length", type=int, default=MEDIAN_LENGTH)
+    options, review_options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as directory_name:
         room, output, network = (Path(directory_name, name) for name in ("room", "review", "net"))
-        write_room(Path(sys.argv[1]), room, int(sys.argv[2]))
+        write_room(options.source_directory, room, options.contract_count, options.median_length)
         cluster = LocalCluster(network)
         cluster.create(NODE_COUNT)
         cluster.up()
         try:
-            arguments = room, "--config", cluster.config_path, "--output", output, *sys.argv[3:]
+            arguments = room, "--config", cluster.config_path, "--output", output, *review_options
             measure_command("Review", "review", *arguments, output_directory=output)
             measure_command("Repetition", "review", *arguments)
         finally:
