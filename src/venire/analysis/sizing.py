@@ -92,8 +92,8 @@ _LOG_COSTS_MS: Final = Traffic(
 _NODE_COSTS_MS: Final = Traffic(
     seconds=0, nodes=0.12, requests=0, batches=0, tasks=0.72, sent_megabytes=2
 )
-# A node's execution, with its hashing, cold caches and busy neighbors, over one on an idle core.
-_BUSY_FACTOR: Final = 1.6
+# A node's execution, with its hashing and cold caches, over the engine's on a busy machine.
+_NODE_FACTOR: Final = 1.25
 
 # The scheduler's pacing, and the work at which it ends a batch: (6 + 4 span) segments in 2.5 s.
 _PACED_BATCHES_PER_S: Final = 29
@@ -146,7 +146,7 @@ def estimate_sizing(costs: ModelCosts, workload: Workload, span: int) -> Sizing:
     slowdown = costs.signature_cpu_s / _REFERENCE_SIGNATURE_S
     batch_size = traffic.requests / traffic.batches
     execution_s = costs.batched_cpu_s + (costs.single_cpu_s - costs.batched_cpu_s) / batch_size
-    volunteer_core_count = traffic.requests * workload.execution_count * _BUSY_FACTOR * execution_s
+    volunteer_core_count = traffic.requests * workload.execution_count * _NODE_FACTOR * execution_s
     volunteer_core_count += slowdown * traffic.compute_cores(_NODE_COSTS_MS)
 
     committee_size = SEGMENT_COUNT // span * _KEPT_BYTES_PER_COMMITTEE

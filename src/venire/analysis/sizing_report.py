@@ -15,7 +15,8 @@ def format_sizing(costs: ModelCosts, workload: Workload) -> Iterator[str]:
     direct_core_count = workload.requests_per_s * costs.batched_cpu_s
     yield (
         f"A request of {costs.text_size_bytes:,.0f} bytes takes {1e3 * costs.batched_cpu_s:,.2f} "
-        f"CPU ms on this machine.\nRunning {60 * workload.requests_per_s:,.0f} a minute directly "
+        "CPU ms on this machine, with all cores busy.\n"
+        f"Running {60 * workload.requests_per_s:,.0f} a minute directly "
         f"takes {direct_core_count:,.2f} cores."
     )
     for span in _SPANS:
