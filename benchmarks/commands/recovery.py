@@ -34,6 +34,7 @@ from benchmarks.commands import timing
 from benchmarks.commands.__main__ import fetch_path, measure_size_bytes, run_cluster
 from benchmarks.commands.bound_keys import evict_table_files
 from tests.faults.rounds import append_rounds_until_deleted, count_messages
+from tests.support.waiting import wait_until
 from venire.cluster.launcher import LocalCluster
 from venire.deploy.services import create_unverified_context, is_process_ready
 from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
@@ -215,7 +216,8 @@ def time_pruning(cluster, rate, duration_s):
     report_disks(cluster)
     options = [f"--config={cluster.config_path}", f"--operator={cluster.layout.operator_directory}"]
     command = [*timing.VENIRE_COMMAND, "admin", "policy", "prune", "--older-than=0s", *options]
-    subprocess.run(command, check=True)
+    # The archives first count the usage of a generated history.
+    wait_until(lambda: not subprocess.run(command).returncode, timeout_s=TIMEOUT_S)
     start_s = time.monotonic()
     with run_load(cluster, rate):
         asyncio.run(append_rounds_until_deleted(cluster, ["gateway-0"]))
