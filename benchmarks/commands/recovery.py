@@ -15,6 +15,7 @@ import math
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections import Counter
@@ -36,7 +37,9 @@ from benchmarks.commands.bound_keys import evict_table_files
 from tests.faults.rounds import append_rounds_until_deleted, count_messages
 from tests.support.waiting import wait_until
 from venire.cluster.launcher import LocalCluster
+from venire.config import load_config
 from venire.deploy.services import create_unverified_context, is_process_ready
+from venire.gateway.config import GatewayConfig
 from venire.replica.config import KEYS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 
 TIMEOUT_S = 600
@@ -194,6 +197,23 @@ def time_archive(cluster, rate, duration_s):
     )
 
 
+def limit_archive_links(cluster, link_mbit_s):
+    """Let the two sending archives share one emulated link. This changes the loopback device."""
+    if socket.if_nameindex() != [(1, "lo")]:
+        raise click.UsageError("--link-mbit-s needs a network namespace of its own: unshare --net")
+    commands = [
+        "link set lo up",
+        "qdisc add dev lo root handle 1: htb",
+        f"class add dev lo parent 1: classid 1:2 htb rate {link_mbit_s}mbit burst 512k cburst 512k",
+    ]
+    for name in ("gateway-0", "gateway-1"):
+        config = load_config(GatewayConfig, cluster.layout.get_config_path(name))
+        port = config.peer_listen_address.rpartition(":")[2]
+        commands.append(f"filter add dev lo parent 1: u32 match ip sport {port} 0xffff flowid 1:2")
+    for command in commands:
+        subprocess.run(["ip" if command.startswith("link") else "tc", *command.split()], check=True)
+
+
 def measure_disk_mb_s(directory, size_bytes):
     block, start_s = os.urandom(2**24), time.monotonic()
     with TemporaryFile(dir=directory) as file:
@@ -243,11 +263,14 @@ STEPS = {
 @click.option("--rate", default=0, help="Requests per minute, also beside each recovery.")
 @click.option("--duration", "duration_s", default=20, help="Seconds of each timed load.")
 @click.option("--own-cores", "own_core_count", default=0, help="Of each recovering replica.")
-def main(directory, step_names, rate, duration_s, own_core_count):
+@click.option("--link-mbit-s", default=0, help="Limits a backfill, under `unshare --net`.")
+def main(directory, step_names, rate, duration_s, own_core_count, link_mbit_s):
     cores = sorted(os.sched_getaffinity(0))
     reserved_cores.extend(cores[:own_core_count])
     os.sched_setaffinity(0, cores[own_core_count:])
     cluster = LocalCluster(directory)
+    if link_mbit_s:
+        limit_archive_links(cluster, link_mbit_s)
     with run_cluster(cluster):
         for name in step_names or ("signer", "archive", "disk"):
             STEPS[name](cluster, rate, duration_s)

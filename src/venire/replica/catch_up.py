@@ -16,7 +16,7 @@ from venire.ledger.history import StoredRound
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.protocol.header import Header
-from venire.replica.messages import EncodedTransfer, FetchRounds
+from venire.replica.messages import MAX_TRANSFER_PART_COUNT, EncodedTransfer, FetchRounds
 from venire.replica.peers import OutboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.shares import RESENT_ROUND_COUNT
@@ -35,12 +35,15 @@ FETCH_DELAY_S: Final = 0.2
 _QUERY_TIMEOUT_S: Final = 5.0
 # Each fetch costs about 20 ms of signature checks and several syncs, which these amortize.
 _FETCH_SIZE_BYTES: Final = 16 * 1024 * 1024
-_MAX_FETCH_ROUND_COUNT: Final = 4096
+# With more small rounds, the pool would take a verification for a hung one, and repeat it.
+_MAX_FETCH_ROUND_COUNT: Final = 2048
 _FIRST_FETCH_ROUND_COUNT: Final = 256
 # Fetches wait in memory for their turn.
 _MAX_BUFFERED_SIZE_BYTES: Final = 8 * _FETCH_SIZE_BYTES
 # A fetch sends no query after this time.
 _MAX_FETCH_DURATION_S: Final = 2.0
+# A transfer has several parts only if the peer's previous one arrived at least this fast.
+_FAST_BYTES_PER_SECOND: Final = 4 * 1024 * 1024
 # After a late, failed or invalid fetch, a peer is asked only for what no other is fetching.
 _DEMOTION_S: Final = 30.0
 # A smaller fetch is not worth table files of its own.
@@ -55,6 +58,7 @@ class _Source:
     demoted_until_s: float = 0.0
     is_busy: bool = False
     query_duration_s: float | None = None  # Of its latest transfer.
+    part_count: int = 1  # Of its next transfer.
 
 
 @dataclass(slots=True, eq=False)
@@ -215,7 +219,7 @@ class CatchUp:
             and fetch.size_bytes < 2 * _FETCH_SIZE_BYTES
             and (start_s := self._loop.time()) <= end_s
         ):
-            query = FetchRounds(numbers[0], numbers[-1])
+            query = FetchRounds(numbers[0], numbers[-1], source.part_count)
             transfer = await peer.send_query(query, timeout_s=_QUERY_TIMEOUT_S)
             if not isinstance(transfer, EncodedTransfer) or not 0 < len(transfer.rounds) <= len(
                 numbers
@@ -228,6 +232,8 @@ class CatchUp:
             round_count = fetch.round_count * _FETCH_SIZE_BYTES // fetch.size_bytes + 1
             source.round_count = min(round_count, _MAX_FETCH_ROUND_COUNT)
             source.query_duration_s = self._loop.time() - start_s
+            is_fast = len(peer.response_frame) >= _FAST_BYTES_PER_SECOND * source.query_duration_s
+            source.part_count = MAX_TRANSFER_PART_COUNT if is_fast else 1
 
     async def _apply_fetches(self) -> None:
         while True:

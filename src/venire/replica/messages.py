@@ -14,16 +14,18 @@ from venire.protocol.entries import Certify, Settle
 from venire.protocol.header import Header, SignedHeader
 from venire.protocol.messages import Message
 
-# A transfer ends with the round that passes either limit.
+# Each part of a transfer ends with the round that passes either limit.
 MAX_TRANSFER_ROUND_COUNT: Final = 128
 TRANSFER_SIZE_BYTES: Final = 1024 * 1024
-MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
+MAX_TRANSFER_PART_COUNT: Final = 4
+MAX_RESPONSE_SIZE_BYTES: Final = (MAX_TRANSFER_PART_COUNT + 1) * TRANSFER_SIZE_BYTES + (
     MAX_ROUND_ENTRY_COUNT * MAX_RECORD_SIZE_BYTES
 )
 # Fits the announcement of a full batch on a roster of 100,000.
 MAX_QUERY_SIZE_BYTES: Final = 32 * 1024
 MAX_QUERY_PAGE_COUNT: Final = 256
 
+_MAX_ROUND_COUNT: Final = MAX_TRANSFER_PART_COUNT * MAX_TRANSFER_ROUND_COUNT
 _NIL: Final = msgspec.Raw(msgspec.msgpack.encode(None))
 
 
@@ -87,17 +89,18 @@ class Announcement(Message, frozen=True):
 class FetchRounds(Message, frozen=True):
     first_round: Annotated[int, Meta(ge=1, lt=2**53)]
     last_round: Uint
+    part_count: Annotated[int, Meta(ge=1, le=MAX_TRANSFER_PART_COUNT)] = 1  # 0.4.0 ignores it.
 
 
 class Transfer(Message, frozen=True):
-    rounds: Annotated[list[StoredRound], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)]
+    rounds: Annotated[list[StoredRound], Meta(max_length=_MAX_ROUND_COUNT)]
     unused: msgspec.Raw = _NIL  # A replica of 0.4.0 requires a second field.
 
 
 class EncodedTransfer(Message, frozen=True, tag="Transfer"):
     """The same message as an event loop handles it, with each round left encoded."""
 
-    rounds: Annotated[list[msgspec.Raw], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)]
+    rounds: Annotated[list[msgspec.Raw], Meta(max_length=_MAX_ROUND_COUNT)]
     unused: msgspec.Raw = _NIL
 
 

@@ -99,9 +99,7 @@ class InboundPeer(MessageConnection[Query]):
 
     def handle_message(self, message: Query) -> None:
         mesh = self._mesh
-        # One transfer is pending at a time, and `next_transfer_s` delays it.
-        is_paced = isinstance(message, messages.FetchRounds)
-        if not (is_paced or self.budget.queries.take_token(self.last_received_s)):
+        if not self.budget.queries.take_token(self.last_received_s):
             raise PeerError(f"{self.name} exceeded {MAX_QUERIES_PER_SECOND=}")
         is_subscription = isinstance(message, messages.SubscribeFailures)
         # A gateway's feed must not replace the connection of its archive, which has the same name.

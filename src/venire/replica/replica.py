@@ -39,7 +39,7 @@ from venire.replica.peers import POLL_INTERVAL_S, STALL_TIMEOUT_S, InboundPeer, 
 from venire.replica.pools import VerifierPools, preload_roster_keys
 from venire.replica.records import PendingRecords
 from venire.replica.shares import ShareCollector
-from venire.replica.transfer import StagedRange, build_transfer
+from venire.replica.transfer import StagedRange, collect_transfer
 from venire.runtime import BackgroundTasks, run_together, sleep_aligned
 from venire.transport.messaging import PeerError
 
@@ -47,9 +47,6 @@ logger = logging.getLogger(__name__)
 
 # Building a transfer blocks the sender's loop, so each peer gets a bounded rate of them.
 _TRANSFER_INTERVAL_S: Final = 0.02
-# Rounds follow each other sooner while they take no more than this share of the loop.
-_MIN_ROUND_TRANSFER_INTERVAL_S: Final = 0.004
-_ROUND_TRANSFER_LOOP_SHARE: Final = 1 / 3
 # A receiver asks for nothing while it installs a range, and may use that time afterward.
 _TRANSFER_CREDIT_S: Final = 0.5
 # Replaying fewer rounds costs less than reloading the ledger.
@@ -336,14 +333,7 @@ class Replica(ABC):
         peer.budget.next_transfer_s = due_s + _TRANSFER_INTERVAL_S
         ledger, signed_round = self.ledger, self.signed_header.round
         if isinstance(query, messages.FetchRounds):
-            is_stored = query.first_round >= ledger.get_first_round()
-            stop = min(query.last_round, signed_round) + 1 if is_stored else 0
-            start_s = time.monotonic()
-            peer.send_message(build_transfer(ledger.tables, range(query.first_round, stop)))
-            interval_s = (time.monotonic() - start_s) / _ROUND_TRANSFER_LOOP_SHARE
-            peer.budget.next_transfer_s = due_s + min(
-                max(interval_s, _MIN_ROUND_TRANSFER_INTERVAL_S), _TRANSFER_INTERVAL_S
-            )
+            peer.send_message(await collect_transfer(ledger, query, signed_round))
         else:
             peer.send_message(await serving.answer_query(ledger, self.key_set, signed_round, query))
         peer.is_transfer_pending = False

@@ -1,7 +1,9 @@
 """Signed rounds for a replica that is behind. The sender is not trusted."""
 
+import asyncio
 import math
 import struct
+import time
 from collections.abc import Iterable, Sequence
 from typing import Any, Final, NamedTuple
 
@@ -10,6 +12,7 @@ import msgspec
 from venire.ledger import history
 from venire.ledger.erasure import is_authentic_payload
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, StoredRound
+from venire.ledger.ledger import Ledger
 from venire.ledger.ranges import split_rounds
 from venire.ledger.schema import Tables
 from venire.ledger.store import RowStager
@@ -20,11 +23,14 @@ from venire.replica.messages import (
     MAX_TRANSFER_ROUND_COUNT,
     TRANSFER_SIZE_BYTES,
     EncodedTransfer,
+    FetchRounds,
     Transfer,
 )
 
 _DECODER: Final = msgspec.msgpack.Decoder(Transfer)
 _DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeError, RecursionError)
+# Between two parts of a transfer, the sender's loop is free for this many times a part's CPU time.
+_PAUSE_FACTOR: Final = 2
 
 
 class StagedRange(NamedTuple):
@@ -38,6 +44,28 @@ def build_transfer(tables: Tables, round_numbers: range) -> EncodedTransfer:
         rounds.append(msgspec.Raw(msgspec.msgpack.encode(stored)))
         size_bytes += len(rounds[-1])
         if size_bytes >= TRANSFER_SIZE_BYTES:
+            break
+    return EncodedTransfer(rounds)
+
+
+async def collect_transfer(
+    ledger: Ledger, query: FetchRounds, signed_round: int
+) -> EncodedTransfer:
+    """A transfer of several parts travels while the receiver's loop installs an earlier range."""
+    rounds: list[msgspec.Raw] = []
+    numbers, pause_s = range(query.first_round, min(query.last_round, signed_round) + 1), 0.0
+    for _ in range(query.part_count):
+        if rounds:
+            await asyncio.sleep(pause_s)
+        if query.first_round < ledger.get_first_round():
+            break
+        start_s = time.thread_time()
+        rounds += build_transfer(ledger.tables, numbers[len(rounds) :]).rounds
+        pause_s = _PAUSE_FACTOR * (time.thread_time() - start_s)
+        if (
+            len(rounds) == len(numbers)
+            or sum(map(len, rounds)) >= query.part_count * TRANSFER_SIZE_BYTES
+        ):
             break
     return EncodedTransfer(rounds)
 
