@@ -204,7 +204,8 @@ def limit_archive_links(cluster, link_mbit_s):
     commands = [
         "link set lo up",
         "qdisc add dev lo root handle 1: htb",
-        f"class add dev lo parent 1: classid 1:2 htb rate {link_mbit_s}mbit burst 512k cburst 512k",
+        f"class add dev lo parent 1: classid 1:2 htb rate {link_mbit_s}mbit burst 512k cburst 512k"
+        " quantum 65536",
     ]
     for name in ("gateway-0", "gateway-1"):
         config = load_config(GatewayConfig, cluster.layout.get_config_path(name))
