@@ -38,8 +38,11 @@ CASES = (
     ("classifier", 300, 1_000, 3),
     ("classifier", 16_000, 1, 15),
     ("classifier", 16_000, 60, 3),
+    ("classifier", 60_000, 1, 15),
     ("encoder", 300, 1, 15),
     ("encoder", 300, 500, 3),
+    ("encoder", 1_000, 1, 15),
+    ("encoder", 1_000, 100, 3),
 )
 
 
@@ -93,7 +96,8 @@ def time_call(cluster, send_texts, texts, model):
     answer_count = send_texts(texts, model)
     times_s = [time.monotonic() - start_s, time.process_time() - start_caller_s]
     assert answer_count == len(texts), f"{answer_count=}, expected {len(texts)}"
-    return [1000 * time_s for time_s in (*times_s, *read_cpu_times_s(cluster) - start_cpu_s)]
+    gateway_times_s = (read_cpu_times_s(cluster) - start_cpu_s)[:2]
+    return [1000 * time_s for time_s in (*times_s, *gateway_times_s)]
 
 
 def measure_cases(cluster, interfaces, models, corpus):
