@@ -16,6 +16,11 @@ import uvloop
 from experiments.checker import check
 from experiments.checker.faults import Cluster, run_venire
 from experiments.checker.load import PLAIN_ID_PREFIX, WORDS, Recorder, Workload
+from venire.cluster.launcher import LocalCluster
+from venire.deploy.tenants import _build_key_record
+from venire.model.weights import load_model
+from venire.protocol.api import parse_tenant_id
+from venire.tenancy.tenants import Tenant, generate_api_key
 
 
 async def fetch_json(recorder, gateway, path, api_key=None):
@@ -153,16 +158,25 @@ async def train_second_model(directory, **options):
 
 
 async def create_tenants(cluster, recorder, name):
-    """Create three tenants and an auditor, whose key is returned. The first uses `shipped`."""
-    *recorder.api_keys, auditor_key = [
-        (await cluster.run_admin_command("key", "create", f"{name}-{index}", *options)).strip()
-        for index, options in enumerate(((), (), (), ("--auditor",)))
+    """Create three tenants, of which the first uses `shipped`, and return an auditor's key.
+
+    They are one change, because the concurrent changes of many recorders make each other retry.
+    """
+    *recorder.api_keys, auditor_key = api_keys = [generate_api_key() for _ in range(4)]
+    tenants = [
+        Tenant(f"{name}-{index}", parse_tenant_id(key), [_build_key_record(key, None, index == 3)])
+        for index, key in enumerate(api_keys)
     ]
-    for item in (await fetch_json(recorder, 0, "/v1/models", auditor_key))["data"]:
-        recorder.model_ids["second" if item["id"] == "second" else "shipped"] = item["model_id"]
-    await cluster.run_admin_command(
-        "key", "default-model", f"{name}-0", recorder.model_ids["shipped"]
-    )
+    recorder.model_ids = {
+        model_name: model.model_id.hex()
+        for model_name, model in (
+            ("second", load_model(recorder.directory / "second.model")),
+            ("shipped", load_model()),
+        )
+    }
+    tenants[0].default_model = recorder.model_ids["shipped"]
+    administrator = LocalCluster(cluster.directory).tenants
+    await asyncio.to_thread(administrator._edit_tenants, lambda items: items.extend(tenants))
     return auditor_key
 
 
