@@ -8,6 +8,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.support.network import TENANT_ID
 from venire.archive.feed_connection import PeerFeedConnection
 from venire.archive.follower import Follower
+from venire.archive.round_index import RoundIndex
 from venire.archive.takeover import Takeover
 from venire.feed.messages import FeedRound
 from venire.feed.records import SharedRecords
@@ -190,13 +191,15 @@ def test_settlement_of_a_cancelled_request_does_not_finish_its_retry(
     assert state.settle_position is not None
 
 
-def test_settlement_finishes_a_request_whose_binding_the_source_has_not_seen(cluster, clients):
-    source, _, light = cluster.list_machines("gateway")
+def test_settlement_finishes_a_request_whose_binding_the_source_has_not_seen(
+    cluster, clients, monkeypatch
+):
+    light = cluster.machines["gateway-2"]
     nodes = cluster.list_machines("node")
     for node in nodes:
         node.process.is_paused = True
     assert call_gateway(clients, light, "id", "text", wait_ms=0).get_status() == "pending"
-    cluster.archives[source.process]._feed._parts.round_index._origins.clear()
+    monkeypatch.setattr(RoundIndex, "_group_finished_keys", lambda *_: {})
     for node in nodes:
         node.process.resume()
     assert call_gateway(clients, light, "id", wait_ms=2_000).get_status() == "certified"

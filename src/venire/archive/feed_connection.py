@@ -57,8 +57,8 @@ class FeedConnection(MessageConnection[Any]):
         # Of the latest message in this subscription.
         self._epoch: Epoch | None = None
         self._time_ms = 0
-        # The keys of the subscriber's lookups that are still unbound, the oldest first.
-        self._watched_keys: dict[bytes, None] = {}
+        # The keys of the subscriber's lookups that are still unbound, in two generations.
+        self._watched_keys: tuple[set[bytes], set[bytes]] = set(), set()
 
     def is_live(self) -> bool:
         return self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
@@ -147,24 +147,24 @@ class FeedConnection(MessageConnection[Any]):
         )
 
     def _watch_keys(self, keys: Iterable[bytes]) -> None:
-        self._watched_keys |= dict.fromkeys(keys)
-        if len(self._watched_keys) > _MAX_WATCHED_KEY_COUNT:
-            self._watched_keys = dict.fromkeys(
-                [*self._watched_keys][-_MAX_WATCHED_KEY_COUNT // 2 :]
-            )
+        if len(self._watched_keys[-1]) > _MAX_WATCHED_KEY_COUNT // 2:
+            self._watched_keys = self._watched_keys[-1], set()
+        self._watched_keys[-1].update(keys)
 
     def _pop_taken_keys(
         self, bound_keys: list[bytes], entries: list[LoggedEntry], unbound_keys: list[bytes]
     ) -> tuple[bytes, ...]:
         """Otherwise the subscriber would execute a request of which it holds only a retry."""
-        if not self._watched_keys:
-            return ()
-        keys = self._watched_keys.keys() & bound_keys
-        for key in keys:
-            del self._watched_keys[key]
-        accepts = (logged.entry for logged in entries if isinstance(logged.entry, Accept))
-        own_keys = set[bytes]().union(*(entry.request_keys for entry in accepts))
-        return tuple(sorted(keys - own_keys.difference(unbound_keys)))
+        taken_keys: set[bytes] = set()
+        for watched_keys in filter(None, self._watched_keys):
+            kept_keys = watched_keys.intersection(unbound_keys)
+            for logged in entries:
+                if isinstance(logged.entry, Accept):
+                    watched_keys.difference_update(logged.entry.request_keys)
+            watched_keys |= kept_keys
+            taken_keys |= watched_keys.intersection(bound_keys)
+            watched_keys -= taken_keys
+        return tuple(sorted(taken_keys))
 
     def _list_outcome_leaves(
         self, update: RoundUpdate, entries: list[LoggedEntry]
@@ -216,7 +216,9 @@ class FeedConnection(MessageConnection[Any]):
         get_state, known_set = self._follower.ledger.requests.get_state, set(known_keys)
         keys: list[bytes] = []
         for logged in entries:
-            if isinstance(logged.entry, Settle):
+            if isinstance(logged.entry, Settle) and not known_set.issuperset(
+                logged.entry.request_keys
+            ):
                 other_keys = filterfalse(known_set.__contains__, logged.entry.request_keys)
                 if self._follower.uses_all_items(logged):
                     keys += other_keys

@@ -7,6 +7,7 @@ from venire.archive.follower import Follower
 from venire.feed import messages as feed
 from venire.feed.interface import RoundUpdate
 from venire.ledger.ledger import CompletedRound
+from venire.ledger.pending import OpenAccept
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.entries import (
     Accept,
@@ -38,8 +39,8 @@ class RoundIndex:
         self.rounds: deque[IndexedRound] = deque(maxlen=feed.REPLAYED_ROUND_COUNT)
         # By commitment: its gateway, and the log time after which it cannot be settled.
         self._commits: OrderedDict[bytes, tuple[str | None, int]] = OrderedDict()
-        # By the key of each pending request that is known here: the gateway that bound it.
-        self._origins: dict[bytes, str] = {}
+        # Installed rounds name no gateways, but leave these as they were before. Some are closed.
+        self._accepts: list[OpenAccept] = []
         # The pending requests of other gateways that the archive's own gateway has taken over.
         self.adopted_keys: set[bytes] = set()
         header = follower.signed_header
@@ -78,16 +79,19 @@ class RoundIndex:
         return IndexedRound(update, entries, self._group_finished_keys(update), records)
 
     def _group_finished_keys(self, update: RoundUpdate) -> dict[str, list[bytes]]:
-        open_accepts, origins = self._follower.ledger.requests.open_accepts, self._origins
-        positions = (logged.position for logged in update.completed.entries)
-        for position in positions if update.is_single_round else open_accepts:
-            if accept := open_accepts.get(position):
-                origins |= dict.fromkeys(accept.pending_indices, accept.gateway)
-        groups: defaultdict[str, list[bytes]] = defaultdict(list)
-        for key in filter(origins.__contains__, update.completed.finished_keys):
-            groups[origins.pop(key)].append(key)
+        completed, open_accepts = update.completed, self._follower.ledger.requests.open_accepts
+        groups = defaultdict(list, completed.finished_keys_by_gateway)
+        is_installed = bool(completed.finished_keys and not groups) or not update.is_single_round
+        if not is_installed and len(self._accepts) < 2 * len(open_accepts) + 1024:
+            positions = (logged.position for logged in completed.entries)
+            self._accepts += filter(None, map(open_accepts.get, positions))
+        else:
+            finished_keys = set(() if groups else completed.finished_keys)
+            for accept in self._accepts if finished_keys else ():
+                groups[accept.gateway] += filter(finished_keys.__contains__, accept.pending_indices)
+            self._accepts = [*open_accepts.values()]
         if self.adopted_keys:
-            keys = [*filter(self.adopted_keys.__contains__, update.completed.finished_keys)]
+            keys = [*filter(self.adopted_keys.__contains__, completed.finished_keys)]
             self.adopted_keys.difference_update(keys)
-            groups[self._follower.name] += keys
+            groups[self._follower.name] = groups[self._follower.name] + keys
         return groups

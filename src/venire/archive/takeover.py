@@ -22,7 +22,6 @@ from venire.feed.local import AdoptedRequest
 from venire.ledger.ledger import CompletedRound, Ledger
 from venire.ledger.pending import OpenAccept
 from venire.protocol.entries import Settle
-from venire.protocol.header import Header
 from venire.protocol.limits import SETTLE_WINDOW_MS
 
 # An honest gateway reports its own stall. One that claims to be serving may settle nothing for
@@ -111,8 +110,10 @@ class Takeover:
             elif logged.is_valid and isinstance(logged.entry, Settle):
                 expiry_ms = self._ledger.tables.settled_commits[logged.position].expiry_ms
                 self._check_durations_ms.append(header.time_ms + SETTLE_WINDOW_MS - expiry_ms)
-        if self._accepts and completed.finished_keys and not self._is_stale:
-            self._record_progress(header)
+        for run in () if self._is_stale else completed.outcome_runs:
+            if run.settle_position and (tracked := self._accepts.get(run.accept_position)):
+                progress = self._progress[tracked.origin, tracked.owner]
+                progress.add_sample(tracked.position, header.time_ms)
 
     def pause_tracking(self) -> None:
         """Collect no entries until `adopt_requests`, which then reloads them from the ledger."""
@@ -188,12 +189,6 @@ class Takeover:
             min_timeout_time_ms=self._header.time_ms + _MIN_PROGRESS_TIMEOUT_MS,
         )
         self._rotation.append(self._accepts[accept.position])
-
-    def _record_progress(self, header: Header) -> None:
-        for run in self._ledger.outcomes.list_round_runs(header.round):
-            if run.settle_position and (accept := self._accepts.get(run.accept_position)):
-                progress = self._progress[accept.origin, accept.owner]
-                progress.add_sample(accept.position, header.time_ms)
 
     def _advance_owner(
         self,

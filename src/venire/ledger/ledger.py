@@ -38,6 +38,7 @@ from venire.ledger.voids import Voids
 from venire.protocol import entries
 from venire.protocol.certificate import LeafBitmap
 from venire.protocol.effects import (
+    OutcomeRun,
     compute_effects_hash,
     encode_effects,
 )
@@ -89,6 +90,9 @@ class CompletedRound:
     finished_keys: list[bytes]
     # By the position of each `Settle` that has certified a request.
     settled_leaves: Mapping[int, SettledLeaf] = field(default_factory=dict)
+    # Only a round that a ledger has cut has these. The gateway is the one that bound the keys.
+    finished_keys_by_gateway: Mapping[str, list[bytes]] = field(default_factory=dict)
+    outcome_runs: Sequence[OutcomeRun] = ()
 
 
 def build_commitment_tree(commitments: tuple[bytes, ...]) -> MerkleTree:
@@ -613,6 +617,8 @@ class Ledger:
                 position: SettledLeaf(certified, index, outcome_tree.get_path(index))
                 for position, (certified, index) in requests.get_settled_leaves().items()
             },
+            requests.finished_keys_by_gateway,
+            effects.outcome_runs,
         )
         self._open_round()
         return completed

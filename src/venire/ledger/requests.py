@@ -1,7 +1,7 @@
 """The life of a request key: unbound, then pending, then exactly one outcome."""
 
 import heapq
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable, Mapping
 from itertools import chain, count
 
@@ -87,6 +87,7 @@ class RequestRegistry:
         # What the open round has bound and finished. The dict is an ordered set.
         self.bound_keys: list[bytes] = []
         self.finished_keys: dict[bytes, None] = {}
+        self.finished_keys_by_gateway: defaultdict[str, list[bytes]] = defaultdict(list)
         self.bindings: list[Binding] = []
         self._round_outcomes = RoundOutcomes(self._counters.round + 1, rules_version)
         self._evidence_hashes: dict[int, bytes] = {}  # By the position of each `Settle`.
@@ -267,5 +268,6 @@ class RequestRegistry:
             self._delete_rows(position)
             self._closed_accepts.append(position)
         self.finished_keys |= dict.fromkeys(keys)
+        self.finished_keys_by_gateway[accept.gateway] += keys
         self._round_outcomes.runs.append(finished)
         self._index.add_recent_keys(keys, self._round_outcomes)
