@@ -196,7 +196,7 @@ def test_flood_gets_the_limit_at_a_bounded_number_of_entries():
             start_bulk_call(cluster, [step], gateway=GATEWAY_NAMES[step % 3], wait_ms=0)
             cluster.loop.run_for(1 / 30)
         assert compute_largest_burst(takes, 120) <= 120
-        assert sum(is_taken for _, _, is_taken in takes) >= 120 + 37  # Or 38, by phase.
+        assert sum(is_taken for _, _, is_taken in takes) >= 120 + 38
         max_count = 20 / rate_limits.MIN_WRITE_INTERVAL_S + 1
         assert max(count_rate_entries(cluster, first_index).values()) <= max_count
 

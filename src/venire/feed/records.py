@@ -52,6 +52,9 @@ class RateRecord(Message, frozen=True, tag="rate/2"):
     max_debt_us: Uint = 0
     snapshot: BucketSnapshot | None = None
     needs_snapshot: bool = False
+    # Debiting `spent_us` this long before `time_us` empties each bucket at least as much as its
+    # submissions did. A full bucket would otherwise lose the refill until the record.
+    debit_age_us: Uint = 0
 
     def get_hold_us(self, tenant_id: bytes) -> int:
         hold = self.holds.get(tenant_id)

@@ -86,7 +86,7 @@ class SharedBuckets:
             has_expired = gateway != name and expiry_time_us <= min(now_us, round_time_us)
             self.revisions[gateway] = 2 * version + (is_charged or has_expired)
             if base_revision < 2 * version:
-                debits.append((record.time_us, record.spent_us))
+                debits.append((record.time_us - record.debit_age_us, record.spent_us))
             if has_expired and not is_charged:
                 debits.append((expiry_time_us, list_holds(record, tenant_ids)))
             elif gateway != name and not is_charged:

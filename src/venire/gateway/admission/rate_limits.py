@@ -47,6 +47,8 @@ _MIN_SNAPSHOT_INTERVAL_US: Final = 1_000_000
 _CLAIM_TIMEOUT_US: Final = 3_000_000
 # Granted tokens stay claimed for this long after a submission, while others are still queued.
 _GRANT_DURATION_US: Final = 300_000
+# The gateways' estimates of log time can differ by a signer's tick.
+_CLOCK_MARGIN_US: Final = 300_000
 
 
 @dataclass(slots=True)
@@ -86,6 +88,7 @@ class RateLimits:
         self._confirmed: StoredRecord | None = None
         self._unconfirmed: StoredRecord | None = None  # The record that is being written.
         self._spent_us: Counter[bytes] = Counter()  # By tenant ID, since the stored record.
+        self._debit_time_us = 0  # That of the next record.
         self._claims: dict[bytes, _Claim] = {}
         self._write_event = asyncio.Event()
         self._write_lock = asyncio.Lock()
@@ -112,6 +115,11 @@ class RateLimits:
         cost_us, now_us = count * CAPACITY_US // limit, self._read_time_us()
         claim = self._claims.get(tenant_id)
         if cost_us <= self._count_usable_tokens(tenant_id, now_us):
+            written_us = (
+                self._unconfirmed.record.spent_us.get(tenant_id, 0) if self._unconfirmed else 0
+            )
+            unwritten_us = self._spent_us[tenant_id] - written_us
+            self._debit_time_us = max(self._debit_time_us, now_us - unwritten_us)
             self._spent_us[tenant_id] += cost_us
             if claim:
                 claim.size_us = max(claim.size_us - cost_us, claim.demand_us)
@@ -251,6 +259,7 @@ class RateLimits:
         tenant_ids = self._tenant_directory.rate_limits
         if self._confirmed is None:
             self._spent_us = Counter(self._list_unaccounted_holds(now_us))
+            self._debit_time_us = now_us
         debts_us = {
             key: time_us - now_us
             for key, time_us in buckets.full_times_us.items()
@@ -274,6 +283,7 @@ class RateLimits:
             max_debt_us=max(debts_us.values(), default=0),
             snapshot=snapshot,
             needs_snapshot=self._is_estimating(now_us),
+            debit_age_us=max(now_us - self._debit_time_us - _CLOCK_MARGIN_US, 0),
         )
 
     def _list_unaccounted_holds(self, now_us: int) -> dict[bytes, int]:
