@@ -17,6 +17,7 @@ from venire.archive.follower import Follower
 from venire.archive.reads.answers import AnswerReader
 from venire.archive.reads.barriers import LedgerReads
 from venire.feed.messages import BoundKeys, LookUpKeys
+from venire.gateway.admission import unappended
 from venire.gateway.executor.scheduler import Scheduler
 from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.entries import Settle
@@ -142,3 +143,12 @@ def test_refused_item_leaves_the_rest_of_its_batch_to_the_gateway(
     assert count_statuses(cluster, late_call) == {"refused": 1}
     assert count_statuses(cluster, call) == {"certified": 5}
     assert (batch_sizes, call_counts["_send_result"]) == ([6], 1)
+
+
+def test_loaded_gateway_binds_nothing_on_arrival_behind_a_slow_batch(cluster, monkeypatch):
+    monkeypatch.setattr(unappended, "MAX_CERTIFIED_BATCH_SIZE", 5)
+    block_tasks(cluster)
+    for request_ids in (range(5), range(5, 10)):
+        start_bulk_call(cluster, request_ids, gateway=LIGHT_NAME, deadline_ms=16_000)
+        cluster.loop.run_for(1.2)
+    assert count_bound_requests(cluster, range(10)) == 5

@@ -307,12 +307,13 @@ class Gateway:
                 keys = [key for key, item in requests.items() if item.deadline_ms < time_ms]
                 self.driver.remove_requests(keys)
                 self._own_answers.release_reads(keys)
-            if not self.store.is_serving:  # Another gateway may have finished the requests.
-                self._missed_outcomes.request_lookup()
+            if not self.store.is_serving:
+                self._missed_outcomes.handle_stall()
             # A source that withholds or forges draws may be the cause.
             is_stalled = self.driver.is_stalled()
             stalled_interval_count = stalled_interval_count + 1 if is_stalled else 0
-            if stalled_interval_count >= _MAX_STALLED_INTERVAL_COUNT and self._sources.selected:
+            max_count = _MAX_STALLED_INTERVAL_COUNT * self._sources.get_timeout_factor()
+            if stalled_interval_count >= max_count and self._sources.selected:
                 self._sources.penalize_source(self._sources.selected)
                 stalled_interval_count = 0
 

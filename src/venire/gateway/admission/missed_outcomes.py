@@ -22,14 +22,30 @@ class MissedOutcomes:
         self._round_source: SourceConnection | None = None  # That of the latest round.
         self._lookup_source: SourceConnection | None = None  # That of the unanswered lookup.
         self._is_due = False
+        # A reply overtakes the queued rounds, from which this gateway may answer its keys itself.
+        self._ended_keys: list[bytes] = []
+        self._queued_round_count = 0
 
     def handle_round(self, update: RoundUpdate) -> None:
+        self._queued_round_count -= 1
+        if self._queued_round_count < 0 or self._sources.rounds.empty():
+            self._release_reads()
         if self._sources.selected is not self._round_source or not update.is_single_round:
             self._round_source = self._sources.selected
             self._answers.gap_count += 1
-            self.request_lookup()
+            self._request_lookup()
 
-    def request_lookup(self) -> None:
+    def handle_stall(self) -> None:
+        """Called periodically while another gateway may finish the requests."""
+        if self._sources.rounds.empty():
+            self._release_reads()
+        self._request_lookup()
+
+    def _release_reads(self) -> None:
+        self._answers.release_reads(self._ended_keys)
+        self._ended_keys = []
+
+    def _request_lookup(self) -> None:
         """It follows the source's reply to the previous one."""
         self._is_due, source = True, self._sources.selected
         if source and source is not self._lookup_source:
@@ -39,8 +55,9 @@ class MissedOutcomes:
                 self._lookup_source = source
 
     def _finish_lookup(self, source: SourceConnection, keys: list[bytes]) -> None:
-        self._answers.release_reads(filter(source.bound_keys.__contains__, keys))
+        self._ended_keys += filter(source.bound_keys.__contains__, keys)
+        self._queued_round_count = self._sources.rounds.qsize()
         if source is self._lookup_source:
             self._lookup_source = None
             if self._is_due:
-                self.request_lookup()
+                self._request_lookup()

@@ -74,11 +74,7 @@ class UnappendedRequests:
         self._requests[key] = _Unappended(group, read, {})
         self._binder.unbound[key] = request
         if group.outlives_call and read.is_waiting:
-            # A window that has just grown overstates the capacity, and a bound item cannot be shed.
-            is_loaded = len(self._driver.requests) >= MAX_CERTIFIED_BATCH_SIZE
-            request.is_behind_backlog = self._scheduler.has_long_backlog(
-                get_flow_key(request), options.timeout_ms / (MAX_SLOWDOWN if is_loaded else 1)
-            )
+            request.is_behind_backlog = self._is_behind_backlog(request, options.timeout_ms)
         self._driver.add_request(request)
         if group.outlives_call and not request.is_behind_backlog:
             self._binder.bind_requests([key])
@@ -167,6 +163,18 @@ class UnappendedRequests:
                 # If the entry appears in the log after all, the archives have it taken over.
                 self._driver.remove_requests(filter(self._requests.__contains__, keys))
             self._release_reads(keys)
+
+    def _is_behind_backlog(self, request: Request, timeout_ms: float) -> bool:
+        """A window that has just grown overstates the capacity, and a bound item cannot be shed."""
+        scheduler = self._scheduler
+        if len(scheduler.requests) >= MAX_CERTIFIED_BATCH_SIZE:
+            timeout_ms /= MAX_SLOWDOWN
+            running_ms = (
+                read_clock_ms() - scheduler.plans[0].start_time_ms if scheduler.plans else 0
+            )
+            if running_ms > timeout_ms / MAX_SLOWDOWN:
+                return True
+        return scheduler.has_long_backlog(get_flow_key(request), timeout_ms)
 
     def _is_overloaded(self, request: Request) -> bool:
         """Return whether load, rather than a failure or a short deadline, delays `request`."""

@@ -230,7 +230,8 @@ class RemoteStore:
             )
             source, now_s = sources.selected, self._loop.time()
             progress_time_s = min(self._round_time_s, self._commit_time_s)
-            is_stalled = now_s - max(progress_time_s, selection_time_s) > STALL_TIMEOUT_S
+            timeout_s = STALL_TIMEOUT_S * sources.get_timeout_factor()
+            is_stalled = now_s - max(progress_time_s, selection_time_s) > timeout_s
             if is_stalled and source and source is not sources.archive:
                 sources.penalize_source(source)
                 source.abort()

@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 # A source that sent a false round, that lagged or that stalled is chosen last for this long.
 _PENALTY_S: Final = 60.0
+_LAG_TIMEOUT_FACTOR: Final = 3
 # A silent archive of its own remains the source for as long as a stalled beacon is tolerated.
 _MAX_ARCHIVE_SILENT_INTERVAL_COUNT: Final = STALL_TIMEOUT_S / feed.HEARTBEAT_INTERVAL_S
 
@@ -68,6 +69,14 @@ class Sources(Inbox):
         for connection in self._connections.values():
             if connection.is_open:
                 connection.send_heartbeat(heartbeat)
+
+    def get_timeout_factor(self) -> int:
+        """Return how many times longer than usual the source may stall.
+
+        A penalty discards rounds, and with them the running batches. That only adds work while
+        every archive lags. A source that lags alone is replaced without one.
+        """
+        return _LAG_TIMEOUT_FACTOR if self.selected and self.selected.heartbeat.is_lagging else 1
 
     def penalize_source(self, connection: SourceConnection) -> None:
         if connection is not self.archive:
