@@ -57,7 +57,7 @@ def apply_rotated_gelu(backend: Backend, shift: ir.Value, *arguments: ir.Value) 
     with backend.emit_loop(rows.row_count) as row_index:
         row = backend.select_row(rows.values, row_index, rows.stride, 2)
         with backend.emit_loop(backend.count_groups(rows.width, SHORT_LANE_COUNT)) as index:
-            vector = transform_vector(backend.load_vector(row, index, SHORT_VECTOR), index)
+            vector = transform_vector(backend.stream_vector(row, index, SHORT_VECTOR), index)
             backend.store_vector(vector, row, index)
         with backend.emit_loop(builder.udiv(rows.width, INT64(size * SHORT_LANE_COUNT))) as index:
             group = backend.offset_pointer(row, index, size * VECTOR_SIZE_BYTES)
@@ -201,9 +201,9 @@ def _emit_column_quantization(
         maxima = backend.allocate_variable(SHORT_VECTOR(-MAX_VALUE))
         sums = backend.allocate_variable(ir.VectorType(INT32, SHORT_LANE_COUNT)(None))
         with backend.emit_loop(row_count) as row_index:
-            vector = backend.load_value(
-                backend.select_row(column, row_index, stride, 2), SHORT_VECTOR
-            )
+            address = backend.select_row(column, row_index, stride, 2)
+            backend.prefetch_line(backend.offset_pointer(address, 2))
+            vector = backend.load_value(address, SHORT_VECTOR)
             backend.update_variable(minima, "smin", vector)
             backend.update_variable(maxima, "smax", vector)
             if centers_on_mean:
@@ -262,7 +262,8 @@ def _measure_row(
     builder = backend.builder
     extrema = {name: backend.allocate_variable(SHORT_VECTOR(None)) for name in ("smin", "smax")}
     with backend.emit_loop(backend.count_groups(width, SHORT_LANE_COUNT)) as index:
-        vector = backend.load_vector(row, index, SHORT_VECTOR)
+        load_vector = backend.stream_vector if transform_vector else backend.load_vector
+        vector = load_vector(row, index, SHORT_VECTOR)
         if transform_vector:
             vector = transform_vector(vector, index)
             backend.store_vector(vector, row, index)

@@ -103,9 +103,11 @@ def _emit_normalization(
         row_sums = backend.allocate_variable(VECTOR(None))
         row_squares = backend.allocate_variable(_LONG_VECTOR(None))
         with backend.emit_loop(backend.count_groups(width, LANE_COUNT)) as index:
-            vector = backend.load_vector(row, index)
+            vector = backend.stream_vector(row, index, VECTOR)
             if residual_gains is not None:
-                values = backend.resize_lanes(backend.load_vector(state, index, HALF_VECTOR), INT32)
+                values = backend.resize_lanes(
+                    backend.stream_vector(state, index, HALF_VECTOR), INT32
+                )
                 products = builder.mul(values, backend.load_vector(residual_gains, index))
                 updates = backend.clamp_vector(vector, -MAX_UPDATE, MAX_UPDATE)
                 vector = builder.add(updates, backend.shift_right(products, FRACTION_BITS))

@@ -20,6 +20,8 @@ INT64: Final = ir.IntType(64)
 VECTOR: Final = ir.VectorType(INT32, LANE_COUNT)
 SHORT_LANE_COUNT: Final = 2 * LANE_COUNT
 SHORT_VECTOR: Final = ir.VectorType(INT16, SHORT_LANE_COUNT)
+# How far `stream_vector` prefetches.
+_STREAM_LINE_COUNT: Final = 48
 
 
 def _get_size_bytes(vector_type: ir.Type) -> int:
@@ -133,6 +135,12 @@ class VectorBuilder:
         """Load a line into the cache of `level`. An invalid address is ignored by the CPU."""
         is_write, locality, is_data = INT32(0), INT32(4 - level), INT32(1)
         self.call_intrinsic("llvm.prefetch.p0", ir.VoidType(), pointer, is_write, locality, is_data)
+
+    def stream_vector(self, pointer: ir.Value, index: ir.Value, vector_type: ir.Type) -> ir.Value:
+        """Like `load_vector`, for the first pass over a buffer that exceeds the L2 cache."""
+        address = self.offset_pointer(pointer, index, _get_size_bytes(vector_type))
+        self.prefetch_line(self.offset_pointer(address, _STREAM_LINE_COUNT), level=1)
+        return self.load_value(address, vector_type)
 
     def shuffle_lanes(self, first: ir.Value, second: ir.Value, indices: Iterable[int]) -> ir.Value:
         mask = list(indices)

@@ -21,7 +21,7 @@ from venire.model.transformer.windows import TokenSequence
 
 # Sequences share one pass over the weights up to this many tokens. More gain nothing, and the
 # operands of a product would leave the L2 cache: journal/model-families.md.
-MAX_STACK_TOKEN_COUNT: Final = 384
+MAX_STACK_TOKEN_COUNT: Final = 256
 _NO_SUMS: Final = np.empty((0, 0), np.int32)
 _NO_TOKENS: Final = np.empty((0, 0), np.int8), np.empty(0, np.uint16), np.empty(0, np.int64)
 
