@@ -51,7 +51,19 @@ def prepare_parent(layout: Layout, *, is_dishonest: bool) -> None:
     _initialize_libraries()
     copy_task_pages()
     gc.collect()
+    _fill_heap()
     tune_garbage_collector()
+
+
+@cache
+def _fill_heap() -> list[bytes]:
+    """Occupy the free blocks, so that a node's own objects share few pages: journal/node-cost.md.
+
+    The cache keeps the result alive. Sizes from 512 bytes on fill the C library's heap.
+    """
+    sizes = [size for size in range(15, 224, 16) for _ in range(5000 if size < 96 else 1000)]
+    sizes += [size for size in (16_384, 2048, 512) for _ in range(2**20 // size)]
+    return list(map(bytes, sizes))
 
 
 def _initialize_libraries() -> None:
