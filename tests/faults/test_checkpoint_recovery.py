@@ -158,7 +158,7 @@ def check_pruning(trial, old_reply, options, directory):
     run_command(f"admin policy prune --older-than 1d {options}")
 
 
-@pytest.mark.timeout(900)
+@pytest.mark.timeout(600)
 def test_lost_disks_lying_peers_and_pruning_cost_no_answer(start_cluster, tmp_path):
     overrides = ["min_skipped_round_count=4096"]
     cluster = start_cluster(
