@@ -144,7 +144,7 @@ def simulate_environment(cluster, *, is_real):
                 (ProcessPool, _Pool),
                 (
                     RocksStore,
-                    lambda directory: cluster.open_store(CURRENT_PROCESS.get(), directory),
+                    lambda directory, **_: cluster.open_store(CURRENT_PROCESS.get(), directory),
                 ),
                 (KeyWorker, partial(SimulatedKeyWorker, cluster)),
                 (commit_backfill, lambda directory: cluster.commit_backfill(CURRENT_PROCESS.get())),

@@ -248,10 +248,17 @@ def find_unverified_tables(paths: list[Path]) -> list[str]:
 class RocksStore:
     """The first byte of a key names its table. No call but `write` spans tables."""
 
-    def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
-        """`is_read_only` opens a backup: it is not migrated, and no WAL may be truncated."""
+    def __init__(
+        self, directory: Path, *, is_read_only: bool = False, stages_in_parent: bool = False
+    ) -> None:
+        """`is_read_only` opens a backup: it is not migrated, and no WAL may be truncated.
+
+        With `stages_in_parent`, `stage_rows` uses the directory of the store that contains this
+        one. Another process may then still call it after `directory` is renamed or deleted.
+        """
         self._errors = ErrorTranslator(directory, is_read_only=is_read_only)
-        self.stage_rows: RowStager = partial(_stage_rows, directory / _STAGING_DIRECTORY_NAME)
+        staging_parent = directory.parent if stages_in_parent else directory
+        self.stage_rows: RowStager = partial(_stage_rows, staging_parent / _STAGING_DIRECTORY_NAME)
         self._executor, self._sync_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
         self._compaction_executor = ThreadPoolExecutor(1)
         self._directory = directory

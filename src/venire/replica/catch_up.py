@@ -42,8 +42,8 @@ _FIRST_FETCH_ROUND_COUNT: Final = 256
 _MAX_BUFFERED_SIZE_BYTES: Final = 8 * _FETCH_SIZE_BYTES
 # A fetch sends no query after this time.
 _MAX_FETCH_DURATION_S: Final = 2.0
-# A transfer has several parts only if the peer's previous one arrived at least this fast.
-_FAST_BYTES_PER_SECOND: Final = 4 * 1024 * 1024
+# A transfer has several parts only if each part of the peer's previous one took at most this long.
+_FAST_PART_DURATION_S: Final = 0.25
 # After a late, failed or invalid fetch, a peer is asked only for what no other is fetching.
 _DEMOTION_S: Final = 30.0
 # A smaller fetch is not worth table files of its own.
@@ -106,7 +106,11 @@ class CatchUp:
         self._pause_count = 0
 
     async def run(self) -> None:
-        await run_together(self._tasks.run(), self._watch_peers(), self._apply_fetches())
+        try:
+            await run_together(self._tasks.run(), self._watch_peers(), self._apply_fetches())
+        finally:
+            for fetch in self._fetches:
+                self._discard_staged_rows(fetch.staged)
 
     @contextmanager
     def pause_fetches(self) -> Iterator[None]:
@@ -209,7 +213,10 @@ class CatchUp:
     def _discard_staged_rows(self, result: StagedRange | bool | None) -> None:
         """No erasure reaches the payloads in staged files."""
         if isinstance(result, StagedRange):
-            self._receiver.store.discard_rows(result.staged_rows)
+            try:
+                self._receiver.store.discard_rows(result.staged_rows)
+            except OSError as error:  # In the pool's callback, it would close a child's socket.
+                logger.error("cannot delete staged rows", extra={"error": error})
 
     async def _download_rounds(self, fetch: _Fetch, peer: OutboundPeer) -> None:
         source = self._sources[fetch.peer_name]
@@ -232,7 +239,7 @@ class CatchUp:
             round_count = fetch.round_count * _FETCH_SIZE_BYTES // fetch.size_bytes + 1
             source.round_count = min(round_count, _MAX_FETCH_ROUND_COUNT)
             source.query_duration_s = self._loop.time() - start_s
-            is_fast = len(peer.response_frame) >= _FAST_BYTES_PER_SECOND * source.query_duration_s
+            is_fast = source.query_duration_s <= _FAST_PART_DURATION_S * source.part_count
             source.part_count = MAX_TRANSFER_PART_COUNT if is_fast else 1
 
     async def _apply_fetches(self) -> None:

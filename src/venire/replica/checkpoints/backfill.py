@@ -94,7 +94,7 @@ async def backfill_store(
     directory = store_directory / _BACKFILL_NAME
     while True:
         try:
-            with closing(RocksStore(directory)) as store:
+            with closing(RocksStore(directory, stages_in_parent=True)) as store:
                 receiver = _Receiver(live_ledger.genesis, store)
                 catch_up = CatchUp(receiver, peers, pool)
                 logger.info("backfilling", extra={"round": receiver.signed_header.round})
