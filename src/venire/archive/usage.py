@@ -100,9 +100,9 @@ class UsageMeter:
 
     def find_unpublished_position(self) -> int:
         """Return the first log position whose usage may be unpublished."""
-        rows = self._unpublished.rows.items()
-        positions = [position for position, row in rows if not self._is_published(position, row)]
-        return min([*positions, self._unpublished.position + 1])
+        rows, end_position = self._unpublished.rows, self._unpublished.position + 1
+        positions = (item for item in sorted(rows) if not self._is_published(item, rows[item]))
+        return min(next(positions, end_position), end_position)
 
     async def wait_for_publication(self, header: Header) -> bool:
         """Return whether the usage through `header` is published. Wait unless it is overdue."""

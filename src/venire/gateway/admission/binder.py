@@ -1,6 +1,7 @@
 """Binds requests to their IDs, by appending them in groups as `Accept` entries."""
 
 import asyncio
+import math
 from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC, datetime
 from functools import partial
@@ -17,6 +18,9 @@ from venire.tenancy.keyring import Keyring
 
 # How long a request that is bound on arrival lets others join its group.
 _GROUP_DELAY_S: Final = 0.005
+# The same while the rest of its call awaits admission, which takes many slices of the loop. Every
+# replica has fixed costs per entry.
+_CALL_DELAY_S: Final = 0.05
 # The appends whose ends have not been processed. Further ones wait.
 _MAX_APPEND_COUNT: Final = 1024
 
@@ -74,12 +78,14 @@ class RequestBinder:
         self._group: list[Request] = []
         self._size_bytes = 0
         self._timer: asyncio.TimerHandle | None = None
+        self._delay_s = math.inf  # That of `_timer`.
         self._appends: asyncio.Queue[tuple[Sequence[bytes], bool]] = asyncio.Queue(
             _MAX_APPEND_COUNT
         )
 
-    def bind_requests(self, request_keys: Iterable[bytes]) -> None:
-        """Add those that are in `unbound` to the next entry."""
+    def bind_requests(self, request_keys: Iterable[bytes], *, has_more: bool = False) -> None:
+        """Add those that are in `unbound` to the next entry. With `has_more`, others follow."""
+        delay_s = _CALL_DELAY_S if has_more else _GROUP_DELAY_S
         for key in request_keys:
             if (request := self.unbound.pop(key, None)) is None:
                 continue
@@ -89,14 +95,20 @@ class RequestBinder:
                 or request.model_id != self._group[0].model_id
             ):
                 self.flush()
-            if not self._group:
-                self._timer = asyncio.get_running_loop().call_later(_GROUP_DELAY_S, self.flush)
+            if delay_s < self._delay_s:
+                self._cancel_timer()
+                self._timer = asyncio.get_running_loop().call_later(delay_s, self.flush)
+                self._delay_s = delay_s
             self._group.append(request)
             self._size_bytes += len(request.text)
 
-    def flush(self) -> None:
+    def _cancel_timer(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
+        self._delay_s = math.inf
+
+    def flush(self) -> None:
+        self._cancel_timer()
         if self._group:
             self._tasks.start(self._append_requests(self._group))
             self._group, self._size_bytes = [], 0

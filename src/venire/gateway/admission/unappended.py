@@ -77,7 +77,7 @@ class UnappendedRequests:
             request.is_behind_backlog = self._is_behind_backlog(request, options.timeout_ms)
         self._driver.add_request(request)
         if group.outlives_call and not request.is_behind_backlog:
-            self._binder.bind_requests([key])
+            self._binder.bind_requests([key], has_more=bool(group.reads))
         self.start_read(group.caller, read)
 
     def bind_requests(self, request_keys: Iterable[bytes]) -> None:
