@@ -18,6 +18,7 @@ from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
 from venire.gateway.executor.signatures import aggregate_votes
+from venire.node.backlog import STEP_MS
 from venire.protocol.entries import Commit, LoggedEntry
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
@@ -48,6 +49,8 @@ class ModeledNetwork:
         self.models = {model.manifest.compute_model_id(): model for model in models}
         # Steps matter only where a task can overtake another, and they slow the benchmark down.
         self.step_ms = 20.0 if len(self.models) > 1 or case.flood_share else 1e6
+        if len(self.models) == 1 < len(case.loads) and case.node_count < 100:
+            self.step_ms = STEP_MS
         self.machines = [self._create_machine() for _ in range(case.machine_count)]
         hosts = [self._create_machine() for _ in range(case.gateway_machine_count)]
         self._gateway_machines = cycle(hosts or [None])

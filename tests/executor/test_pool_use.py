@@ -7,6 +7,7 @@ from statistics import median
 import pytest
 
 from benchmarks.executor.cases import CASES, Load
+from benchmarks.executor.machines import DedicatedMachine
 from benchmarks.executor.network import ModeledNetwork
 
 # Separate machines of unequal speed, whose model costs 400 times what its manifest says.
@@ -109,6 +110,27 @@ def test_backlog_keeps_most_of_its_rate_and_delays_interactive_requests_little()
         counts.append(sum(end > network.start_ms for _, end, _ in chain(*results.values())))
     assert counts[1] > 0.75 * counts[0]
     assert max(end - start for start, end, _ in results["quiet"] if start > network.start_ms) < 800
+
+
+def test_interactive_requests_overtake_the_full_batches_of_a_backlog():
+    backlog, quiet = CASES["small-pool-beside-interactive"].loads
+    loads = replace(backlog, concurrency=4_000), replace(quiet, start_s=0)
+    case = replace(CASES["small-pool-backlog"], slowdown=3, warm_up_s=1, duration_s=2)
+    network = ModeledNetwork(replace(case, loads=loads))
+    network.clock.run_until(network.end_ms)
+    latencies_ms = [end - start for start, end, _ in network.clients.results["quiet"]]
+    assert len(latencies_ms) > 150 and max(latencies_ms) < 600
+
+
+def test_batch_that_never_settles_does_not_open_the_window():
+    case = replace(CASES["peak"], node_count=30, gateway_count=1, strategy="none", paused_share=0)
+    network = ModeledNetwork(replace(case, loads=(Load("steady", 6_000, timeout_ms=2_000),)))
+    for node in network.nodes.values():
+        node.machine = DedicatedMachine(network.clock, 0.001)
+    network.clock.run_until(8_000)
+    window = network.gateways[0].executor.scheduler.window
+    assert not any(is_certified for *_, is_certified in network.clients.results["steady"])
+    assert window.size_ms < window.initial_size_ms
 
 
 def test_stall_of_the_log_changes_neither_the_window_nor_the_load():

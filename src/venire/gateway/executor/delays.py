@@ -113,10 +113,7 @@ class Delays:
 
         `max_task_ms` is that of the running batches, and `is_minimal` describes the window.
         """
-        allowance_ms = min(_QUEUED_TASK_COUNT * max_task_ms, _MAX_ALLOWANCE_MS)
-        # An extension takes another round trip, and so does a lost packet.
-        allowance_ms += 2 * self.round_trip_ms
-        delay_ms = sum(batch.delays_ms.values()) - allowance_ms
+        delay_ms = self._sum_delays_ms(batch, max_task_ms)
         # The base times are those of small batches, and a large one takes longer to transfer.
         target_ms = TARGET_DELAY_MS + _TRANSFER_TASK_COUNT * min(max_task_ms, FULL_BATCH_COST_MS)
         load = min(max(delay_ms / target_ms, 0.0), MAX_SLOWDOWN)
@@ -125,11 +122,24 @@ class Delays:
             self.load = (self.load + load) / 2
         if is_minimal and delay_ms > target_ms:
             self.base_times.raise_times()
+        if is_pool_shared:
+            return self.measure_shared_excess_ms(batch, max_task_ms=max_task_ms)
+        return delay_ms - self._measure_operator_delay_ms(batch, delay_ms) - target_ms
+
+    def measure_shared_excess_ms(self, batch: BatchDelays, *, max_task_ms: float) -> float:
+        """Return the delay of a batch in a shared pool, less its target."""
+        delay_ms = self._sum_delays_ms(batch, max_task_ms)
+        # The other requests wait for the operator too, so a third of its delay counts.
+        operator_ms = self._measure_operator_delay_ms(batch, delay_ms)
+        return delay_ms - 2 / 3 * operator_ms - SHARED_TARGET_DELAY_MS
+
+    def _sum_delays_ms(self, batch: BatchDelays, max_task_ms: float) -> float:
+        allowance_ms = min(_QUEUED_TASK_COUNT * max_task_ms, _MAX_ALLOWANCE_MS)
+        # An extension takes another round trip, and so does a lost packet.
+        return sum(batch.delays_ms.values()) - allowance_ms - 2 * self.round_trip_ms
+
+    def _measure_operator_delay_ms(self, batch: BatchDelays, delay_ms: float) -> float:
+        """The operator's cost is per batch, so the pacing relieves it, and the window hardly."""
         lag_ms = _LOOP_ITERATION_COUNT * self._loop_lag_ms
         log_delay_ms = sum([batch.delays_ms.get(stage, 0.0) for stage in _LOG_STAGES])
-        # The operator's cost is per batch, so the pacing relieves it, and a smaller window hardly.
-        operator_ms = min(log_delay_ms + lag_ms, max(delay_ms, 0.0), _MAX_ALLOWANCE_MS)
-        if is_pool_shared:
-            # The other requests wait for the operator too, so a third of its delay counts.
-            return delay_ms - 2 / 3 * operator_ms - SHARED_TARGET_DELAY_MS
-        return delay_ms - operator_ms - target_ms
+        return min(log_delay_ms + lag_ms, max(delay_ms, 0.0), _MAX_ALLOWANCE_MS)

@@ -207,7 +207,9 @@ class Executor:
             self.detector.update_round_trip()
             self.detector.expire_timeouts(cutoff_ms)
             self.detector.readmit_nodes(now_ms)
-            if public_keys := self._pinger.collect_targets(now_ms):
+            if public_keys := self._pinger.collect_targets(
+                now_ms, is_busy=bool(self._announcements)
+            ):
                 effects.append(SendPings(public_keys))
         if now_ms >= self._sweep_time_ms:
             self._sweep_time_ms = now_ms + PING_INTERVAL_MS

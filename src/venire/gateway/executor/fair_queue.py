@@ -138,14 +138,20 @@ class FairQueue:
         return self.flows[min(self._list_ranks(keys))[-2]].entries[0][-1]
 
     def take_requests(
-        self, model_id: bytes, cost_limit_ms: float, *, is_strict: bool = False
+        self,
+        model_id: bytes,
+        cost_limit_ms: float,
+        *,
+        is_strict: bool = False,
+        keys: Iterable[FlowKey] | None = None,
     ) -> list[Request]:
         """Remove a batch: one request, and more up to `cost_limit_ms` and the protocol's limits.
 
         Unless `is_strict`, the last one may exceed the cost limit. A request that costs more than
-        a small limit would otherwise wait for as long as cheaper ones keep arriving.
+        a small limit would otherwise wait for as long as cheaper ones keep arriving. `keys`
+        restricts the flows.
         """
-        ranks = self._list_ranks([key for key in self.flows if key.model_id == model_id])
+        ranks = self._list_ranks([key for key in keys or self.flows if key.model_id == model_id])
         heapq.heapify(ranks)
         requests: list[Request] = []
         counts: Counter[FlowKey] = Counter()

@@ -29,7 +29,7 @@ class Pinger:
         self._index = sum(other < name for other in other_names)
         self._gateway_count = len(other_names) + 1
 
-    def collect_targets(self, now_ms: float) -> list[bytes]:
+    def collect_targets(self, now_ms: float, *, is_busy: bool) -> list[bytes]:
         """Return the members to ping now. A sweep is spread over its interval.
 
         A suspected member is pinged too, in case its reply was lost. If the reports cannot cover
@@ -59,6 +59,10 @@ class Pinger:
                 round_trip_ms=detector.get_round_trip_ms(node),
                 round_trip_count=2,
             )
+            # While a member gets tasks this often, one of them finds its failure before a ping.
+            has_voted = node.vote_time_ms > max(now_ms - PING_INTERVAL_MS, 0)
+            if is_busy and has_voted and not (self._is_failure_widespread or node.timeout):
+                continue
             if now_ms - node.message_time_ms > grace_ms:
                 detector.record_timeout(node, now_ms, grace_ms=grace_ms)
                 public_keys.append(node.public_key)

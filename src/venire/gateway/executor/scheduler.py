@@ -2,13 +2,13 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Final
 
 from venire.gateway.executor.backlogs import Backlogs
 from venire.gateway.executor.delays import BatchDelays, Delays
-from venire.gateway.executor.fair_queue import FairQueue, FlowKey, get_flow_key
+from venire.gateway.executor.fair_queue import FairQueue, Flow, FlowKey, get_flow_key
 from venire.gateway.executor.latency import (
     MAX_SLOWDOWN,
     MIN_TTL_MS,
@@ -32,6 +32,8 @@ _BATCH_INTERVAL_MS: Final = 62
 # Load lengthens that interval up to this many times, and to at most 1 s. Twelve gateways' small
 # batches then about fit two cores.
 _MAX_INTERVAL_FACTOR: Final = 7.5
+# Between the batches that overtake a backlog of their model. Each takes its overhead from that.
+_SEPARATE_INTERVAL_MS: Final = 200
 # A tenant's bulk requests may hold as many bytes as remain free, and so may its interactive ones.
 # Either kind alone thus takes half.
 _MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
@@ -52,6 +54,7 @@ class BatchPlan:
     delays: BatchDelays
     peak_cost_ms: float = 0.0  # The most that the window has held while it ran.
     is_deferred: bool = False  # Whether it has waited for another gateway's batch.
+    is_separate: bool = False  # Whether it overtakes a backlog that has batches of its own.
     has_stalled: bool = False  # Whether the log has stalled while it ran.
 
 
@@ -74,7 +77,8 @@ class Scheduler:
         self._tenant_sizes_bytes: Counter[tuple[bytes, bool]] = Counter()
         self._size_bytes = 0
         self._last_request_count = 0
-        self._start_times_ms: dict[bytes, float] = {}  # Of each model's latest batch.
+        # Of the latest batch, by model ID and `BatchPlan.is_separate`.
+        self._start_times_ms: dict[tuple[bytes, bool], float] = {}
         self._time_ms = 0.0  # Of the latest admission or search for excess requests.
 
     def set_epoch(self, epoch: Epoch) -> None:
@@ -135,7 +139,7 @@ class Scheduler:
             waited_ms = self.queue.measure_backlog_wait_ms(key, now_ms)
             # A fault closes the window for a moment, which says nothing about the next seconds.
             rate = max(window.estimate_capacity_ms(1), window.mean_rate)
-            is_tested = self._has_late_batch(now_ms) or (
+            is_tested = (self.plans and self._measure_lateness_ms(self.plans[0], now_ms) > 0) or (
                 self.delays.load > 1 / 2 and waited_ms > timeout_ms / MAX_SLOWDOWN
             )
             is_long = backlog_ms > rate * (timeout_ms / 3 + waited_ms)
@@ -193,7 +197,8 @@ class Scheduler:
     def plan_batch(self, usable_model_ids: set[bytes], now_ms: float) -> BatchPlan | None:
         """Take the requests of a batch that should start now.
 
-        Flows without a backlog need not wait for the window. A backlog always has one batch.
+        Flows without a backlog need not wait for the window. A backlog always has one batch. A
+        large one has batches of its own, and a small one shares theirs: journal/shared-pool.md.
         """
         flows = self.queue.flows
         # The batches' overhead alone then overloads the network, so they run one at a time.
@@ -202,38 +207,74 @@ class Scheduler:
             return None
         extra_count = sum([plan.is_beyond_window for plan in self.plans])
         # The pacing of a shared window keeps its size in flight on average, and so more at times.
-        size_ms = self.window.size_ms * (1.5 if self._backlogs.is_pool_shared() else 1)
+        size_ms = self.window.size_ms * (1.5 if self._is_backlog_paced() else 1)
         free_ms = size_ms - self.window.running_cost_ms - TASK_OVERHEAD_MS
         limit_ms = self._get_cost_limit_ms()
+        if is_separate := self._backlogs.is_pool_shared() and not self._is_backlog_paced():
+            limit_ms = min(limit_ms, max(size_ms / 2, FULL_BATCH_COST_MS))
         is_open = free_ms >= min(limit_ms, FULL_BATCH_COST_MS) / 2 or extra_count == len(self.plans)
         if not is_open and extra_count >= PIPELINE_DEPTH:
             return None
+        if is_separate:
+            sparse_flows = self._update_sparse_flows(now_ms)
+            if plan := self._plan_separate_batch(sparse_flows, usable_model_ids, now_ms):
+                return plan
+            flows = {key: flow for key, flow in flows.items() if key not in sparse_flows}
         limit_ms = min(limit_ms, max(free_ms, limit_ms / 2)) * is_open
         limits_ms = {
             model_id: min(limit_ms, self._compute_paced_cost_ms(model_id, now_ms))
             for model_id in usable_model_ids
-            if self._is_due(model_id, limit_ms, now_ms)
+            if self._is_due(flows, model_id, limit_ms, now_ms)
         }
         if not limits_ms:
             return None
-        self._backlogs.record_queued_flows(flows, now_ms)
-        sparse_keys = [key for key in flows if self._is_sparse(key, now_ms)]
-        self._backlogs.record_sparse_flows(sparse_keys, now_ms)
-        keys = [key for key in (flows if is_open else sparse_keys) if key.model_id in limits_ms]
+        sparse_flows = {} if is_separate else self._update_sparse_flows(now_ms)
+        keys = [key for key in (flows if is_open else sparse_flows) if key.model_id in limits_ms]
         if not keys:
             return None
         model_id = self.queue.find_next_request(keys).model_id
         # A tenant's backlog has the same share, so this leaves room for all of these flows.
-        min_ms = 2 * sum([flows[key].cost_ms for key in sparse_keys if key.model_id == model_id])
+        min_ms = 2 * sum([flows[key].cost_ms for key in sparse_flows if key.model_id == model_id])
         limit_ms = min(max(limits_ms[model_id], min_ms), self._compute_max_cost_ms(model_id))
-        requests = self.queue.take_requests(model_id, limit_ms, is_strict=not is_open)
+        requests = self.queue.take_requests(model_id, limit_ms, is_strict=not is_open, keys=flows)
         return self._start_batch(requests, now_ms, is_beyond_window=not is_open)
+
+    def _plan_separate_batch(
+        self, flows: Mapping[FlowKey, Flow], usable_model_ids: set[bytes], now_ms: float
+    ) -> BatchPlan | None:
+        """Take the requests of `flows`, whose small tasks then overtake the backlog's."""
+        model_ids = {
+            model_id
+            for model_id in usable_model_ids
+            if self._is_due(flows, model_id, math.inf, now_ms, is_separate=True)
+        }
+        if not model_ids:
+            return None
+        keys = [key for key in flows if key.model_id in model_ids]
+        model_id = self.queue.find_next_request(keys).model_id
+        requests = self.queue.take_requests(
+            model_id, self._compute_max_cost_ms(model_id), keys=keys
+        )
+        return self._start_batch(requests, now_ms, is_beyond_window=True, is_separate=True)
+
+    def _update_sparse_flows(self, now_ms: float) -> dict[FlowKey, Flow]:
+        """Record which queued flows have a backlog, and return the others."""
+        flows = self.queue.flows
+        self._backlogs.record_queued_flows(flows, now_ms)
+        sparse_flows = {key: flow for key, flow in flows.items() if self._is_sparse(key, now_ms)}
+        self._backlogs.record_sparse_flows(sparse_flows, now_ms)
+        return sparse_flows
+
+    def _is_backlog_paced(self) -> bool:
+        """Return whether a shared window is too small to give its backlog batches of its own."""
+        return self._backlogs.is_pool_shared() and not self.window.has_separate_batches()
 
     def finish_batch(self, plan: BatchPlan, now_ms: float) -> None:
         """Adjust the window, and queue anew the requests that have no outcome."""
         # A stall of the log says nothing about the capacity.
         if not plan.has_stalled:
-            self._adjust_window(plan, now_ms)
+            update_window = self._limit_window if plan.is_separate else self._adjust_window
+            update_window(plan, now_ms)
         self.window.running_cost_ms -= plan.cost_ms + TASK_OVERHEAD_MS
         self.plans.remove(plan)
         if not (plan.is_deferred or all(request.is_active for request in plan.requests)):
@@ -241,6 +282,16 @@ class Scheduler:
         for request in plan.requests:
             if request.is_active:
                 self.queue.push_request(request)
+
+    def _limit_window(self, plan: BatchPlan, now_ms: float) -> None:
+        """A separate batch has overtaken the backlog, so it shows only how much that delays it."""
+        model_id = plan.delays.model_id
+        # Another model's tasks may have long steps, which no window shortens.
+        others = [item for item in self.plans if item.delays.model_id != model_id]
+        excess_ms = self.delays.measure_shared_excess_ms(
+            plan.delays, max_task_ms=max([item.task_ms for item in (plan, *others)])
+        )
+        self.window.limit_size(excess_ms=excess_ms, duration_ms=now_ms - plan.start_time_ms)
 
     def _adjust_window(self, plan: BatchPlan, now_ms: float) -> None:
         window, duration_ms = self.window, now_ms - plan.start_time_ms
@@ -251,6 +302,8 @@ class Scheduler:
             is_pool_shared=is_pool_shared,
             is_minimal=window.is_minimal(),
         )
+        if not ("settle" in plan.delays.delays_ms or plan.is_deferred):
+            excess_ms = max(excess_ms, self._measure_lateness_ms(plan, now_ms))
         has_backlog = any(key.is_backlog() for key in self.queue.flows)
         if has_backlog:
             excess_ms -= self._compute_extra_delay_ms(duration_ms - excess_ms)
@@ -278,18 +331,17 @@ class Scheduler:
         wait_ms = max([flow.measure_arrival_range_ms() for flow in flows], default=0.0)
         wait_ms = min(wait_ms, 2 * TARGET_DELAY_MS)
         missing_share = max(1 - self.window.size_ms / PIPELINE_DEPTH / FULL_BATCH_COST_MS, 0.0)
-        if self._backlogs.is_pool_shared():
+        if self._is_backlog_paced():
             return missing_share * SHARED_TARGET_DELAY_MS * (1 + wait_ms / TARGET_DELAY_MS)
+        if self._backlogs.is_pool_shared():  # The other requests overtake this batch.
+            return 2 * SHARED_TARGET_DELAY_MS
         extra_ms: float = target_duration_ms * min(max(self.rate_ratio, 1) ** (1 / 3) - 1, 1 / 2)
         return extra_ms + missing_share * wait_ms
 
-    def _has_late_batch(self, now_ms: float) -> bool:
-        """Return whether a batch has exceeded its target, which the load shows only at its end."""
-        return any(
-            now_ms - plan.start_time_ms
-            > TARGET_DELAY_MS + 2 * SEGMENT_COUNT * (plan.task_ms + self.delays.round_trip_ms)
-            for plan in self.plans[:1]
-        )
+    def _measure_lateness_ms(self, plan: BatchPlan, now_ms: float) -> float:
+        """Return a lower bound on the batch's excess delay, which needs no finished stage."""
+        hop_ms = plan.task_ms + self.delays.round_trip_ms
+        return now_ms - plan.start_time_ms - TARGET_DELAY_MS - 2 * SEGMENT_COUNT * hop_ms
 
     def _get_backlog_ms(self, key: FlowKey) -> float:
         flow = self.queue.flows.get(key._replace(is_demoted=not key.is_bulk))
@@ -321,29 +373,38 @@ class Scheduler:
 
     def _compute_paced_cost_ms(self, model_id: bytes, now_ms: float) -> float:
         """Return the cost that a shared window's rate allows since the model's latest batch."""
-        if not self._backlogs.is_pool_shared():
+        if not self._is_backlog_paced():
             return math.inf
-        waited_ms = now_ms - self._start_times_ms.get(model_id, -math.inf)
+        waited_ms = now_ms - self._start_times_ms.get((model_id, False), -math.inf)
         return max(self.window.estimate_capacity_ms(waited_ms) - TASK_OVERHEAD_MS, 0.0)
 
-    def _is_due(self, model_id: bytes, limit_ms: float, now_ms: float) -> bool:
+    def _is_due(
+        self,
+        flows: Mapping[FlowKey, Flow],
+        model_id: bytes,
+        limit_ms: float,
+        now_ms: float,
+        *,
+        is_separate: bool = False,
+    ) -> bool:
         """A batch costs about 200 signatures whatever its size, so a partial one waits for more.
 
         It waits longer while work queues, the more so the smaller it is. On an idle gateway, the
         few callers may all be waiting for their answers, so it waits only in proportion to the
         previous batch. `limit_ms` is the cost that the window allows.
         """
-        flows = {key: flow for key, flow in self.queue.flows.items() if key.model_id == model_id}
+        flows = {key: flow for key, flow in flows.items() if key.model_id == model_id}
         if not flows:
             return False
         cost_ms = sum([flow.cost_ms for flow in flows.values()])
         backlog_ms = sum([flow.cost_ms for key, flow in flows.items() if key.is_backlog()])
         share = sum([flow.batch_share for flow in flows.values()])
-        if self._backlogs.is_pool_shared():  # The larger batches of bulk items take too long.
+        if self._is_backlog_paced():  # The larger batches of bulk items take too long.
             share = max(share, sum([len(flow.entries) for flow in flows.values()]) / MAX_BATCH_SIZE)
         full_ms = min(cost_ms / share, self._compute_max_cost_ms(model_id))
-        waited_ms = now_ms - self._start_times_ms.get(model_id, -math.inf)
-        interval_ms, loaded_ms = self._get_interval_ms(), self._compute_loaded_interval_ms(model_id)
+        waited_ms = now_ms - self._start_times_ms.get((model_id, is_separate), -math.inf)
+        interval_ms = self._get_interval_ms()
+        loaded_ms = self._compute_loaded_interval_ms(model_id, is_separate=is_separate)
         paced_ms = self._compute_paced_cost_ms(model_id, now_ms)
         if paced_ms < min(backlog_ms, full_ms, limit_ms or math.inf):
             # The backlog's part grows with the wait, which only the other requests can end.
@@ -366,17 +427,19 @@ class Scheduler:
         log_ms = min(loaded_ms, self.delays.draw_delay_ms) * free_share
         return waited_ms >= max(interval_ms, loaded_ms * (1 - cost_ms / FULL_BATCH_COST_MS), log_ms)
 
-    def _compute_loaded_interval_ms(self, model_id: bytes) -> float:
+    def _compute_loaded_interval_ms(self, model_id: bytes, *, is_separate: bool) -> float:
         """Return the interval between the smallest batches.
 
         The load is known only when a batch ends. As in Nagle's algorithm, the number of running
         batches shows congestion sooner.
         """
-        running_count = sum([plan.delays.model_id == model_id for plan in self.plans])
-        factor = max(
-            min(2 * self.delays.load**2, 1) * _MAX_INTERVAL_FACTOR,
-            2 * running_count / self.count_overlapping_batches() - 1,
-        )
+        plans = [plan for plan in self.plans if plan.delays.model_id == model_id]
+        running_count = sum([plan.is_separate == is_separate for plan in plans])
+        factor = 2 * running_count / self.count_overlapping_batches() - 1
+        if not is_separate:
+            factor = max(factor, min(2 * self.delays.load**2, 1) * _MAX_INTERVAL_FACTOR)
+        elif running_count < len(plans):
+            return max(_SEPARATE_INTERVAL_MS, running_count * self._get_interval_ms())
         return min(factor * self._get_interval_ms(), 2 * TARGET_DELAY_MS)
 
     def _is_sparse(self, key: FlowKey, now_ms: float) -> bool:
@@ -393,7 +456,12 @@ class Scheduler:
         return cost_ms < max_cost_ms and waited_ms >= self._get_interval_ms()
 
     def _start_batch(
-        self, requests: list[Request], now_ms: float, *, is_beyond_window: bool
+        self,
+        requests: list[Request],
+        now_ms: float,
+        *,
+        is_beyond_window: bool,
+        is_separate: bool = False,
     ) -> BatchPlan:
         model_id, cost_ms = requests[0].model_id, sum([request.cost_ms for request in requests])
         span = self._get_span(model_id)
@@ -404,6 +472,7 @@ class Scheduler:
             reference_ms=span * sum([request.reference_ms for request in requests]),
             is_background=all(request.is_bulk or request.is_demoted for request in requests),
             is_beyond_window=is_beyond_window,
+            is_separate=is_separate,
             start_time_ms=now_ms,
             start_size_ms=self.window.size_ms,
             delays=BatchDelays(model_id, span * cost_ms),
@@ -412,7 +481,8 @@ class Scheduler:
         self.window.running_cost_ms += plan.cost_ms + TASK_OVERHEAD_MS
         for item in self.plans:
             item.peak_cost_ms = max(item.peak_cost_ms, self.window.running_cost_ms)
-        self._start_times_ms[model_id], self._last_request_count = now_ms, len(requests)
+        self._start_times_ms[model_id, is_separate] = now_ms
+        self._last_request_count = len(requests)
         return plan
 
     def _count_size(self, request: Request, sign: int) -> None:

@@ -7,7 +7,7 @@ times, so that honest nodes look absent, and each skipped node enlarges a quorum
 import math
 from typing import Final
 
-from venire.gateway.executor.request import TASK_OVERHEAD_MS
+from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 
 # How long a batch may queue in all its stages: half of the 1 s that defines a sustained rate.
@@ -32,7 +32,8 @@ class Window:
         self.running_cost_ms = 0.0
         self.mean_rate = 0.0  # The cost that has finished per millisecond.
         self._target_duration_ms = TARGET_DELAY_MS  # Of the latest batch.
-        self._finish_time_ms = 0.0
+        self._max_size_ms = math.inf  # What the latest separate batch allows.
+        self._finish_time_ms = self._latest_cost_ms = 0.0
         self._is_pool_shared = False  # When the latest batch ended.
 
     def is_minimal(self) -> bool:
@@ -41,6 +42,19 @@ class Window:
     def estimate_capacity_ms(self, duration_ms: float) -> float:
         """Return the cost that this window finishes in `duration_ms`."""
         return self.size_ms * duration_ms / self._target_duration_ms
+
+    def has_separate_batches(self) -> bool:
+        """Return whether a backlog in a shared pool is worth batches of its own.
+
+        Small batches leave the size untested, so the latest one must have been large too.
+        """
+        return min(self.size_ms, 2 * self._latest_cost_ms) >= FULL_BATCH_COST_MS / 2
+
+    def limit_size(self, *, excess_ms: float, duration_ms: float) -> None:
+        """Bound the size by a separate batch that ends. About three do so per round trip."""
+        ratio = min(max(1 - excess_ms / max(duration_ms, _MIN_DURATION_MS), 1 / 4), 2)
+        self._max_size_ms = self.size_ms * ratio ** (1 / PIPELINE_DEPTH)
+        self.size_ms = min(self.size_ms, self._max_size_ms)
 
     def add_sample(
         self,
@@ -85,5 +99,8 @@ class Window:
             # An overshoot delays the other requests, and a low target makes the estimates noisy.
             estimate_ms = min(max(estimate_ms, start_size_ms / 4), 2 * start_size_ms)
             weight = 0.4 * weight if self._is_pool_shared or estimate_ms > self.size_ms else 1
-        self._is_pool_shared = is_pool_shared
-        self.size_ms = max(self.size_ms + weight * (estimate_ms - self.size_ms), TASK_OVERHEAD_MS)
+        self._is_pool_shared, self._latest_cost_ms = is_pool_shared, cost_ms
+        if not (is_pool_shared and self.has_separate_batches()):
+            self._max_size_ms = math.inf
+        size_ms = self.size_ms + weight * (estimate_ms - self.size_ms)
+        self.size_ms = max(min(size_ms, self._max_size_ms), TASK_OVERHEAD_MS)
