@@ -76,3 +76,8 @@ One run, on 3 busy cores with 20 nodes, etcd, a ledger and a light gateway, at 6
 | The log's leader, which another member then replaced | 199, 486 | Green |
 | Two log members | 1,759, 4,213 | The draw waits for the log members |
 | Two of three signers | 1,392, 4,459 | The settlement waits for the signers |
+
+## Tracing's share in a real run
+
+py-spy sampled both gateways' loops at 90,000 answers a minute on 16 Zen 5 cores. Building, recording and encoding traces had 5 of 1,945 samples: 0.3% of those loops, which are 6% of the network's CPU time.
+Five samples are few, but 1% of the network's time would have been over 300.

@@ -272,3 +272,47 @@ The last comparison ran 1,000 nodes on 16 Zen 5 cores of a busy machine, with `-
 | CPU ms per answer: nodes; all. Requests per batch | 21.7; 30.2. 38 | 17.9; 23.7. 74 |
 
 With VNNI an answer costs only 4% less than in 0.4.0, which is within the noise of one pair of runs. Neither phase met a p99 of 1 s, with under one core idle.
+
+## A saturated network on Zen 5
+
+`perf` and py-spy ran on 16 Zen 5 cores with 2,000 nodes and two gateways at 90,000 a minute, at 70fd7a00. Batches had 172 requests, and committees 40.5 tasks. An answer cost 9.3 CPU ms, and the load generator 0.25 more.
+
+| Process | ms per answer | Largest parts, % |
+| --- | --- | --- |
+| Nodes | 6.49 | The layer kernel 60, the interpreter 14, BLS 5, Linux 5, hashing 4, libc 4, TLS 3, the Rice code 2, embedding 2 |
+| Signers and their verifiers | 0.75 | Pairings 38 |
+| A gateway's loop | 0.54 | Votes and claims 13, rounds 12, the timer 10, the Rice encoder 6, admission 6 |
+| Frontends | 0.48 | The interpreter 62, of which garbage collection 5; Linux 10; TLS 7 |
+| Relays | 0.47 | Linux 30, TLS 32, the interpreter 21, libc 11 |
+| The log; archives | 0.30; 0.21 | |
+
+The layer kernel took 16.0 µs per execution there, against 14.0 for the dot products alone.
+
+### Cold memory
+
+Warm, a root of 224 activations takes 97 µs and their Rice code 59. In a node they took about twice that. `benchmarks.node --nodes 70 --batch-size 220` ran each version at the same time on one core, with a CPU clock around each function.
+On two different cores, the layer kernel alone differed by 7%, which hid every gain.
+
+| Change | µs per task, before | After | Verdict |
+| --- | --- | --- | --- |
+| **The layers overwrite the decoded inputs instead of a copy** | 137 | 73 | Kept |
+| **The hash kernel prefetches each lane's third next block** | 379 | 313 | Kept |
+| TLS reads into one shared buffer of 32 KiB, and a frame grows in place | 368 | 513 | More calls, and `realloc` copies. My guess had been a gain of 150. |
+| The decoder keeps a view of the compressed inputs | 112 | 97 | Too little for a second buffer type |
+| **The fork server fills its heap's free blocks**; all but the layer kernel | 1,955 | 1,842 | Kept. Private memory falls from 10.5 to 9.9 MiB. |
+| That, only for the C library's heap; for both, exactly, through `ctypes` (another run) | 1,955; 2,043 | 1,894; 1,899 | |
+
+Together they save about 240 µs of a task of 5,000 to 6,200. Compiling leaves about 50,000 free blocks all over the parent's heap, so each of a task's small objects was on another page.
+**Filling them helps only forked nodes.** The other two changes help every node.
+
+### Long texts in interactive batches
+
+Texts of 60 kB cost twice as much as single requests as in bulk, because a batch holds 6 of them instead of 25. The patch is `long_interactive_batches` in experiments/archive. One run each.
+
+| | 384 KiB | 1.5 MiB | 1.5 MiB only while no other tenant sends |
+| --- | --- | --- | --- |
+| Real processes, 10 nodes on two busy cores: µs per answer of the gateway's loop; of the nodes | 4,381; 5,619 | 2,265; 3,306 | |
+| Simulated pool, flooded beside a quiet tenant: long texts a minute; the quiet tenant's p99, ms | 17,634; 550 | 27,894; **2,061** | 17,634; 550 |
+| The same flood alone: texts a minute; tasks per committee | 19,839; 40.9 | | 19,068; **61.1** |
+
+The limit stays. A larger one lets a flood delay other tenants, and on a large pool its longer transfers cause skips that cost as much as it saves.
