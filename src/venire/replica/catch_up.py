@@ -33,13 +33,12 @@ logger = logging.getLogger(__name__)
 # A round that a peer has held for this long is fetched instead of awaited.
 FETCH_DELAY_S: Final = 0.2
 _QUERY_TIMEOUT_S: Final = 5.0
-# Each fetch costs about 20 ms of signature checks and several syncs, which these amortize.
-_FETCH_SIZE_BYTES: Final = 16 * 1024 * 1024
-# With more small rounds, the pool would take a verification for a hung one, and repeat it.
-_MAX_FETCH_ROUND_COUNT: Final = 2048
+# Each fetch costs about 20 ms of signature checks and 20 syncs, which these amortize.
+_FETCH_SIZE_BYTES: Final = 32 * 1024 * 1024
+_MAX_FETCH_ROUND_COUNT: Final = 4096
 _FIRST_FETCH_ROUND_COUNT: Final = 256
 # Fetches wait in memory for their turn.
-_MAX_BUFFERED_SIZE_BYTES: Final = 8 * _FETCH_SIZE_BYTES
+_MAX_BUFFERED_SIZE_BYTES: Final = 7 * _FETCH_SIZE_BYTES
 # A fetch sends no query after this time.
 _MAX_FETCH_DURATION_S: Final = 2.0
 # A transfer has several parts only if each part of the peer's previous one took at most this long.
@@ -200,7 +199,7 @@ class CatchUp:
             fetch.frames,
             receiver.ledger.genesis.beacon_key,
             receiver.store.stage_rows if is_bulk else None,
-            discard_result=self._discard_staged_rows,
+            discard_result=self._discard_staged_rows if is_bulk else None,
         ):
             fetch.staged = result if isinstance(result, StagedRange) else None
             fetch.is_complete = True

@@ -32,6 +32,8 @@ MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
 # 50 ms. The parent reads its sockets between ticks, so its own stall counts as one tick at most.
 CHILD_TIMEOUT_TICK_COUNT: Final = 6
 CHILD_TICK_INTERVAL_S: Final = 0.1
+# A job with `discard_result` writes files, and takes up to a second.
+_FILE_JOB_TIMEOUT_TICK_COUNT: Final = 30
 # The most jobs that an idle child gets at once. With 1, it would finish only one job per iteration
 # of a busy parent's loop.
 _MAX_DISPATCH_COUNT: Final = 16
@@ -146,8 +148,12 @@ class _Child(FrameConnection):
         if self.is_open:
             self.transport.writelines([sum(map(len, parts)).to_bytes(4), *parts])
 
+    def get_timeout_tick_count(self) -> int:
+        writes_files = self.started_jobs and self.started_jobs[0].discard_result
+        return _FILE_JOB_TIMEOUT_TICK_COUNT if writes_files else CHILD_TIMEOUT_TICK_COUNT
+
     def is_responsive(self) -> bool:
-        return not self.started_jobs or self.job_tick_count <= CHILD_TIMEOUT_TICK_COUNT
+        return not self.started_jobs or self.job_tick_count <= self.get_timeout_tick_count()
 
     def handle_frame(self, payload: bytes | memoryview) -> None:
         if self.started_jobs:
@@ -210,7 +216,7 @@ class ProcessPool:
         child.job_tick_count += 1
         if not child.started_jobs and child.job_tick_count > CHILD_TIMEOUT_TICK_COUNT:
             self._enqueue_job(child.own_jobs, int, ())
-        elif child.job_tick_count == CHILD_TIMEOUT_TICK_COUNT + 1:
+        elif child.job_tick_count == child.get_timeout_tick_count() + 1:
             self._jobs.extendleft(reversed(child.started_jobs))
 
     def _enqueue_job(
