@@ -47,7 +47,26 @@ The first row is itself an overload, in which the frontends take about a core. N
 **A slower machine misses the 70%.** One later run on 8 Ice Lake cores with busy neighbors gave 573 against 915 a second, which is 63%, and 429s at a p50 of 70 ms and a p99 of 10 s. It needed 20 s to work off
 the requests and connections of the first seconds, and then reached 75%.
 
-**What stands in the way of 200 ms at p99** is the requests that are admitted and shed later: about 1% in the steady state, and all of the first 3 s, before the queue counts as full.
+**What stands in the way of 200 ms at p99** is the requests that are admitted and shed later: about 1% in the steady state, and those of the first seconds.
+
+## The start of an overload
+
+An overload was recognized after a quarter of the deadline, and the queue was then shed. So 2.5 s of arrivals got a late 429. At ten times the capacity, the queue holds a whole deadline's work after 1.1 s, and
+a late 429 is avoidable only if the gateway decides by then.
+
+| Simulated: 20 nodes on 8 cores, 429s after over 200 ms | From a full load to 9 times it | From idle to 10 times |
+| --- | --- | --- |
+| Before | 32,201 | 37,688 |
+| After 1/16 of the deadline, at a load above a half, and nothing is shed before a deadline is missed | 15,137 | 18,681 |
+| A running batch beyond its target replaces the load, which is known only at a batch's end | 10,708 | 11,851 |
+| The overload's clock advances without admissions. It had expired after 3 s of rejecting everything. | 1,350 | 8,709 |
+| **A third of the deadline as the threshold instead of half, and what has waited half of it is shed** | 1,668 | 7,548 |
+
+Shedding nothing failed `test_recovery_from_overload_takes_under_5_seconds`: the admitted queue outlasted the overload. Without an allowance for round trips, `wide-area-peak` from idle rejected 12% of a load that it can carry.
+The cost is that admitted requests wait up to half of their deadline instead of a quarter, and that new ones are rejected meanwhile.
+
+One real run each, with 20 nodes on 5 Zen 5 cores and 11,000 requests a second for 40 s, gave 71% of the capacity before and 74% after, without a refusal. Afterward, 1.1% of the 429s took over 2 s, and their median was 24 ms.
+**But 17% took over 200 ms,** spread over the whole run. Those never enter the queue. I suspect that the frontends or the generator waited for cores, and did not measure that.
 
 ## The Python client
 

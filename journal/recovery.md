@@ -204,6 +204,21 @@ At 400 Mbit/s a batch is a tenth of that share, but this was not measured. What 
 
 A task also goes directly if its caches have a queue of over 300 ms. They used to queue for up to 1.5 s, which closed the window beside a free uplink. Only a test covers that.
 
+## A stall and a rolling restart on Zen 5
+
+One run each on 12 cores, with 1,200 nodes at span 6 under `mixed`, and the Python client without verification.
+
+- **Rolling restart** at 30,000 a minute: all 13,985 requests were certified, with a p99 of 1.13 s. Each gateway was ready after 7 s, with 96% of the nodes.
+- **An 8 s stall of the signers** at 24,000 a minute, beside a second tenant and a slow log leader: every later request was certified. The p99 was under 1 s from 9 s after the stall, apart from one second at 1.01 s.
+  At the best rate seen, the backlog needs 4 s. The first 5 s certified only 340 a second, while the clients' 3,300 waiting requests retried at all gateways, up to 7,700 times a second.
+  On 8 cores that load alone saturates the machine, and it did not recover in 35 s.
+
+Two further options gained nothing in the simulator. Not counting on the members of reports that the eligible set's floor ignores left the p99 of `late-crash` at 1,722 ms.
+Choosing the first worker by its time to a first message shortened the execution of `cluster` from 86 to 84 ms.
+
+**Open:** in a run with random faults on 4,000 nodes, a restarted gateway's first batches took 5 to 8 s, just as a seventh of the nodes and a log member were killed. One batch is a new gateway's whole window, so it certified almost nothing for 10 s.
+The simulator does not reproduce that.
+
 ## A lagging source
 
 At 1,550,000 a minute one archive fell behind, and its light gateways waited for seconds. An archive now states when its latest round is 0.5 s old, and a gateway leaves it after 0.6 s if another does not.

@@ -95,11 +95,52 @@ Each is one run, and the rest of the difference is unexplained.
 The search for it found an older fault. Load lengthened the pacing only of batches that cost less than 256 clauses, which no batch of a heavy model does. With a log that takes 110 ms per commit, each simulated gateway kept
 30 to 40 tiny batches in flight, until all commits timed out. A partial batch now also waits for the latest draw's delay. At 7,500 a minute, two seeds gave about 5,500 and 6,000, against 1,080 and 3,655.
 
+## Separate batches for a large backlog
+
+The pacing above made every batch small, and an interactive request still took as long as the backlog's part of its batch. A trace of a deal on 8 cores had 914 of 921 batches mixed, at 126 requests each.
+Yet nodes let a small task overtake between steps of 5 ms. So the interactive requests got batches of their own again, and the backlog its large ones.
+
+These are windows of 5 s from one `venire infer --file` job on 20 nodes, beside 100 interactive requests a second, on Zen 5 cores whose neighbors were busy. The variant was switched at run time. Two windows of one variant differ by up to a fifth.
+
+| Real: answers a second; interactive p50, p99 ms | 16 cores | 8 cores |
+| --- | --- | --- |
+| The backlog alone | 5,622 to 6,862 | 2,509; 2,713 |
+| Paced, 3 to 8 s after the interactive requests began | 5,180; 765, 1,147 | 2,677; 1,494, 2,733 |
+| Paced, 11 to 16 s after | 4,665; 491, 722 | |
+| Separate every 250 ms, with a fixed window of 1 × 256 clauses per gateway | | 1,411; 388, 624 |
+| 1 × 512 | 4,061; 296, 450 | 1,765; 471, 744 |
+| 1 × 1,024 | 4,987; 291, 601 | 2,309; 477, 873 |
+| 2 × 512 | 5,883; 384, 597 | |
+| 2 × 1,024 | 5,615; 430, 787 | |
+| The window follows the backlog's own delay, with a target of 205 ms | 7,634; 650, 1,235 | |
+| Of 95 ms | 6,166; 489, 799 | |
+| The separate batches' delay bounds it too, with a target of 122 ms | 4,887; 408, 713 | |
+| Of 92 ms | 4,957; 449, 733 | |
+| **Of 62 ms** | 4,937; 373, 567 | |
+| Of 122 ms, and every 200 ms | 5,159; 408, 659 | |
+
+The kept rule is 62 ms and 200 ms, which that table does not combine. The backlog's own delay is a poor signal, because its allowance grows with its tasks.
+
+| Simulated | Paced | Separate |
+| --- | --- | --- |
+| `backlog-beside-interactive`, 1,000 nodes, every 250 ms: share of the backlog's own rate; p99 | 74%; 676 ms, with a target of 125 ms | 69%; 397 |
+| `heavy-and-short`, 400 nodes, in which the dishonest turn: the short clauses' p99; members asked | 788 ms; 44.6 | 230; 38.5 |
+| `long-texts`, 600 nodes: a minute; the short clauses' p99 | 15,800; 662 ms | 15,500; 400 |
+
+| Option that failed | Simulated result |
+| --- | --- |
+| Separate batches at every window, which would have deleted the pacing | `noisy-tenant`: the others' p99 rose from 1,432 to 2,151 ms, and the backlog's goodput fell to a third. |
+| The usual target for the backlog's own batches | `heavy-and-short` asked 102 members, and lost a quarter of its goodput. |
+| A target that rises with the window | The gateway with the largest window kept it: the first 5 s of `noisy-tenant` on faster cores had a p99 of 2,519 ms instead of 1,365. |
+| The load paces separate batches too | It is the backlog's load: a p99 of 727 ms in `heavy-and-short`. |
+| Separate batches have the redundancy of an idle pool | 236 against 226 ms. |
+
 ## What stands in the way
 
-- **85% at 500 ms.** Small pools reach about 80% at 500 to 600 ms. A batch's six serial hops take 150 ms at that load. Where thousands of nodes share cores, see the open loop above.
+- **85% at 500 ms.** A separate batch costs about 200 CPU ms even on 20 nodes, nearly all of it the operator's, and three gateways start 12 to 15 a second. That is a third of 8 cores, and a sixth of 16.
+  Its median stages at the kept target were 52, 50, 47 and 64 ms, so half of its time is the log's, where it cannot overtake.
 - **The operator's cost at 30,000 a minute.** It needs about 20 batches a second. That raises the simulated p99 from 188 to 225 ms. Only [slots](batch-slots.md) avoid this trade-off, and plain clients ignore them.
-- **429 within 200 ms, from the start.** A burst that fits its deadline must be admitted. At ten times the capacity, an overload looks the same for 1.1 s, and it is recognized after 2.5 s.
+- **429 within 200 ms, from the start.** See [the start of an overload](early-rejection.md#the-start-of-an-overload).
 - **A burst's own tenant.** Its requests that arrive during the burst cannot be told from it, and are over 1% in `bursts`.
 - **A step to 90%** has a simulated p99 of 1.1 to 1.2 s. The window is open within 0.3 s, so that is the queueing of cores that are 90% busy.
-- **The executor has more rules than before.** The pacing added to the window, and replaced nothing.
+- **The executor has more rules than before.** It has 78 named constants and about 230 attributes, where 718f967 had 44 and 171.
