@@ -50,3 +50,23 @@ async def test_lagging_member_is_left_and_not_selected_again_at_once(tmp_path):
 async def test_members_that_lag_in_turn_cause_few_failovers(tmp_path):
     selections = await list_selections(tmp_path, lambda index, count: count // 8 % 3 == index)
     assert 2 <= len(selections) <= 5
+
+
+async def test_idle_member_whose_heartbeat_precedes_a_check_is_not_counted_twice(tmp_path):
+    class IdleConnection(ScriptedConnection):
+        heartbeat = Heartbeat(0, b"", "", is_idle=True)
+
+        def get_heartbeat_age_s(self):
+            ages_s.append(self.member_index)
+            return self.member_index
+
+    tls = issue_tls_files(create_authority(), tmp_path, role="gateway", name="gateway-0")
+    pool = MemberPool(LogClientConfig(("log.invalid:1",) * 2, attempt_timeout_s=0.002), tls)
+    for index, member in enumerate(pool._members):
+        member.connection = IdleConnection(index, lambda *_: True)
+    task, ages_s = asyncio.create_task(pool._check_members()), []
+    while len(ages_s) < 2 and not task.done():
+        await asyncio.sleep(0)
+    await cancel_tasks(task)
+    fresh_count, stale_count = (member.connection.check_count for member in pool._members)
+    assert stale_count == 2 * fresh_count > 0

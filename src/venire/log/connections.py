@@ -72,6 +72,9 @@ class CallConnection(LogConnection[MemberMessage]):
         elif self.is_open:
             self._deferred_appends.append((request, expiry))
 
+    def get_heartbeat_age_s(self) -> float:
+        return self._loop.time() - self._heartbeat_s
+
     def check_silence(self) -> None:
         self._silent_check_count += self.is_open
         if self._silent_check_count >= 10 * _MAX_SILENT_CHECK_COUNT:

@@ -205,13 +205,14 @@ class MemberPool:
         positions = deque([0] * _LAG_CHECK_COUNT)
         while True:
             is_idle = all(member.connection.heartbeat.is_idle for member in self._members)
-            check_count = 2 if is_idle else 1
-            await sleep_aligned(interval_s := check_count * self._attempt_timeout_s / 2)
+            await sleep_aligned(interval_s := self._attempt_timeout_s / (1 if is_idle else 2))
             heartbeats = (member.connection.heartbeat for member in self._members)
             positions.append(max(heartbeat.delivered_position for heartbeat in heartbeats))
             required_position = positions.popleft()
             for member in self._members:
-                for _ in range(check_count):
+                member.connection.check_silence()
+                # Heartbeats and checks share a grid, so either can come first.
+                if is_idle and member.connection.get_heartbeat_age_s() >= 0.75 * interval_s:
                     member.connection.check_silence()
                 is_lagging = member.connection.heartbeat.delivered_position < required_position
                 if is_lagging or member.connection.is_silent:
