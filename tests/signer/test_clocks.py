@@ -1,6 +1,6 @@
 """Wrong wall clocks and outages neither move log time ahead nor let it be used while stale."""
 
-from itertools import permutations
+from itertools import pairwise, permutations
 
 import pytest
 
@@ -14,6 +14,7 @@ from tests.gateway.test_tenant_directory import start_network
 from tests.simulation.loop import START_TIME_MS
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import LOG_NAME
+from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS
 from venire.log.settlements import SettlementWindow
 from venire.protocol.entries import Commit, Settle, decode_record
 
@@ -322,3 +323,13 @@ def test_three_slow_clocks_refuse_nothing_early(cluster, clients):
     remove_log_time_lag(cluster)
     cluster.loop.run_for(4)
     assert measure_refusal_delay_s(cluster, clients, operation) > 19.5
+
+
+def test_idle_signers_read_their_clocks_together_and_each_reading_cuts_a_round(cluster):
+    cluster.loop.run_for(2)
+    first_round = cluster.read_header().round
+    cluster.loop.run_for(2)
+    rows = cluster.read_tables("gateway-0").rounds.scan_from(first_round)
+    times_ms = sorted({row.header.time_ms for _, row in rows})
+    assert len(times_ms) > 4
+    assert {later - earlier for earlier, later in pairwise(times_ms)} == {HEARTBEAT_INTERVAL_MS}

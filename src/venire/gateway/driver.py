@@ -124,11 +124,12 @@ class Driver:
             self._perform_effects(self.executor.handle_timer(now_ms=read_clock_ms()))
             if not self.executor.is_busy():
                 self._request_event.clear()
-                timer = self._loop.call_later(
-                    MAINTENANCE_INTERVAL_MS / 1000, self._request_event.set
-                )
+                delay_ms = MAINTENANCE_INTERVAL_MS + BUSY_TIMER_INTERVAL_MS
+                timer = self._loop.call_later(delay_ms / 1000, self._request_event.set)
                 await self._request_event.wait()
                 timer.cancel()
+                if not self.executor.is_busy():
+                    continue
             await asyncio.sleep(BUSY_TIMER_INTERVAL_MS / 1000)
 
     def _start_batches(self) -> None:

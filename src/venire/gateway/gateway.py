@@ -335,7 +335,7 @@ class Gateway:
                 self._own_answers.release_reads(self._own_answers.list_waiting_keys())
             self._history.check_catch_up()
             self._update_frontends()
-            await sleep_aligned(_HEALTH_INTERVAL_S)
+            await sleep_aligned(_HEALTH_INTERVAL_S * (1 if self.driver.requests else 2))
 
     def _update_frontends(self) -> None:
         store, lease, directory = self.store, self.store.lease, self.tenant_directory

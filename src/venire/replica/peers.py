@@ -264,14 +264,19 @@ class PeerMesh:
                 for peer in list(registry.values()):
                     peer.abort()
 
-    def poll_peers(self, policies: list[Policy], signed_round: int, interval_s: float) -> None:
+    def poll_peers(
+        self, policies: list[Policy], signed_round: int, interval_s: float, *, is_idle: bool
+    ) -> None:
+        """With `is_idle`, the peers of this replica's role are polled as rarely as the others."""
         self._update_dialers(policies)
         signer_names = {spec.name for policy in policies for spec in policy.signers}
         for name, peer in self._outbound.items():
             if peer.is_open and peer.get_silence_s() > RECONNECT_TIMEOUT_S:
                 peer.abort()
             is_own_role = (name in signer_names) == (self.name in signer_names)
-            if is_own_role or peer.get_status_age_s() + interval_s > _OTHER_ROLE_POLL_INTERVAL_S:
+            if (
+                is_own_role and not is_idle
+            ) or peer.get_status_age_s() + interval_s > _OTHER_ROLE_POLL_INTERVAL_S:
                 peer.send_poll(signed_round, interval_s)
 
     def set_standby_signers(self, signer_names: Container[str], signed_round: int) -> None:

@@ -344,9 +344,15 @@ class Replica(ABC):
             if self.store.corruption:
                 raise self.store.corruption  # A request handler may have met and handled it.
             self._update_standby()
-            self.peers.poll_peers(self._list_policies(), self.signed_header.round, interval_s)
+            self.peers.poll_peers(
+                self._list_policies(), self.signed_header.round, interval_s, is_idle=self._is_idle()
+            )
             self._progress_event.set()
             await sleep_aligned(interval_s)
+
+    def _is_idle(self) -> bool:
+        """Return whether this replica awaits nothing from the peers of its own role."""
+        return False
 
     def _list_policies(self) -> list[Policy]:
         """Replicas of the next policy are dialed early, and those of the signed one are kept."""

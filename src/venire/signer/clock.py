@@ -13,6 +13,7 @@ from contextlib import suppress
 from typing import Final
 
 from venire.ledger.freshness import ReadingBaseline
+from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS
 from venire.log.interface import LogUnavailableError
 from venire.protocol.authorization import sign_tick
 from venire.protocol.entries import ClockReading
@@ -24,6 +25,12 @@ logger = logging.getLogger(__name__)
 # Log time lags real time by about half of this, and so do refusals. Each reading costs a log
 # write, but every signer must append one within the ledger's HEARTBEAT_INTERVAL_MS.
 TICK_INTERVAL_S: Final = 0.3
+# A network without pending requests is idle up to this many rounds per reading, which are those of
+# a heartbeat and a lone request. All signers then read their clocks at each multiple of
+# HEARTBEAT_INTERVAL_MS, so that their readings share log writes and each set of them cuts a round.
+_MAX_IDLE_ROUND_COUNT: Final = 3
+# A timer can fire a millisecond early.
+_TIMER_MARGIN_S: Final = 0.002
 # Half of the default deadline, so that a step of log time by this much refuses no such request.
 MAX_CLOCK_DIFFERENCE_MS: Final = 5_000
 # Three ticks. A reading that leads log time by more is wrong, and a larger step of the wall clock
@@ -41,7 +48,7 @@ def _read_boot_time_s() -> float:
 async def append_clock_readings(replica: Replica, clock_secret: bytes, *, offset_s: float) -> None:
     """Each reading is boot time plus an offset, which starts as `offset_s`."""
     ledger, baseline, log_offset_s = replica.ledger, ReadingBaseline(replica.ledger), -math.inf
-    leading_ms = 0
+    leading_ms, previous_round, step_ms = 0, 0, 1
     while True:
         now_s, time_ms = _read_boot_time_s(), ledger.time_ms
         # Log time is only ever seen late, so its highest offset is the best estimate.
@@ -58,12 +65,19 @@ async def append_clock_readings(replica: Replica, clock_secret: bytes, *, offset
             baseline = ReadingBaseline(ledger)
         if abs((wall_offset_s := time.time() - now_s) - offset_s) <= _MAX_DEVIATION_S:
             offset_s = wall_offset_s
-        time_ms = max(time_ms, int((now_s + offset_s) * 1000))
+        time_ms = max(time_ms, int((now_s + offset_s) * 1000) // step_ms * step_ms)
         reading = ClockReading(round=ledger.header.round, time_ms=time_ms)
         await replica.append_entry(
             sign_tick(reading, network_id=ledger.network_id, clock_secret=clock_secret)
         )
-        await asyncio.sleep(TICK_INTERVAL_S * random.uniform(0.9, 1.1))
+        round_count, previous_round = ledger.header.round - previous_round, ledger.header.round
+        if round_count <= _MAX_IDLE_ROUND_COUNT and not ledger.requests.pending:
+            step_ms = HEARTBEAT_INTERVAL_MS
+            delay_s = -(_read_boot_time_s() + offset_s) % (step_ms / 1000) + _TIMER_MARGIN_S
+        else:
+            # After an idle period, the signers spread their readings again.
+            step_ms, delay_s = 1, TICK_INTERVAL_S * random.uniform(0 if step_ms > 1 else 0.9, 1.1)
+        await asyncio.sleep(delay_s)
 
 
 async def _wait_for_log_end(replica: Replica) -> None:

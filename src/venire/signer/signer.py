@@ -233,6 +233,10 @@ class Signer(Replica):
                     del proposals[next(iter(proposals))]
                 self._handle_new_round(completed)
 
+    def _is_idle(self) -> bool:
+        has_all_signatures = self.ledger.header.round == self.signed_header.round
+        return has_all_signatures and self.is_current() and not self.is_standby
+
     def _can_cut_round(self) -> bool:
         return self.ledger.header.round - self.signed_header.round < SIGNATURE_LAG_ROUND_COUNT
 

@@ -163,7 +163,8 @@ class RateLimits:
 
     async def _follow_records(self) -> None:
         while True:
-            await sleep_aligned(_POLL_INTERVAL_S)
+            has_limits = self._claims or self._tenant_directory.rate_limits
+            await sleep_aligned(_POLL_INTERVAL_S * (1 if has_limits else 2))
             if self._claims or self._is_active():
                 self._load_records()
                 self._resolve_claims()

@@ -215,6 +215,8 @@ class NodeLoads:
 
     def collect_report(self, now_ms: float) -> bytes:
         """Return the backlogs that members have stated since the previous call."""
+        if not self._unreported_indices:
+            return b""
         indices = np.fromiter(self._unreported_indices, np.uint32)
         self._unreported_indices.clear()
         entries = np.empty(len(indices), _REPORT_ENTRY)

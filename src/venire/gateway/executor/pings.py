@@ -1,5 +1,6 @@
 """Pings the members that have been quiet, so that an idle network knows its pool."""
 
+import math
 from collections import deque
 from collections.abc import Sequence
 from typing import Final
@@ -11,6 +12,9 @@ from venire.protocol.limits import DISHONEST_DIVISOR
 
 # A member is pinged at most this often. That costs it about 0.01% of a core.
 PING_INTERVAL_MS: Final = 2_000
+# Fewer pings than this wait for more, up to the delay, since a wakeup costs more than a ping.
+_MIN_PING_COUNT: Final = 32
+_MAX_PING_DELAY_MS: Final = 300
 
 
 class Pinger:
@@ -51,8 +55,12 @@ class Pinger:
             self._sweep = deque(eligible if is_urgent else eligible + suspected)
             self._sweep_size, self._sweep_time_ms = len(self._sweep), now_ms
         elapsed_share = 1.0 if is_urgent else (now_ms - self._sweep_time_ms) / PING_INTERVAL_MS
+        due_count = len(self._sweep) - self._sweep_size * max(1 - elapsed_share, 0.0)
+        min_count = min(_MIN_PING_COUNT, self._sweep_size * _MAX_PING_DELAY_MS / PING_INTERVAL_MS)
+        if due_count < min_count and elapsed_share < 1:
+            return []
         public_keys = []
-        while len(self._sweep) > self._sweep_size * max(1 - elapsed_share, 0.0):
+        for _ in range(math.ceil(due_count)):
             node = self._sweep.popleft()
             grace_ms = compute_timeout_ms(
                 TARGET_DELAY_MS / 2,
