@@ -61,6 +61,11 @@ def _sum_keys(public_keys: Iterable[bytes]) -> BlstP2Element:
     return total
 
 
+def _draw_weight() -> int:
+    """blst multiplies by a full-size scalar a quarter faster than by one of 128 bits."""
+    return secrets.randbelow(GROUP_ORDER)
+
+
 def generate_secret_key() -> int:
     return 1 + secrets.randbelow(GROUP_ORDER - 1)
 
@@ -149,7 +154,7 @@ def _verify_pairings(
         loops = [miller_loop(point, _sum_keys(keys)) for keys, point in points.items()]
         if single:
             # The random weight prevents an error in this signature from cancelling another.
-            (public_keys, message, signature), weight = single, secrets.randbits(128)
+            (public_keys, message, signature), weight = single, _draw_weight()
             point = BlstP1Element.hash_to_group(message, domain).scalar_mul(weight)
             loops.append(miller_loop(point, _sum_keys(public_keys)))
             total += _decode_signature(signature).scalar_mul(weight)
@@ -172,7 +177,7 @@ def verify_each_signature(public_key: bytes, pairs: Sequence[tuple[bytes, bytes]
             point = BlstP1Element.hash_to_group(message, SIGNATURE_DOMAIN)
             signature_point = _decode_signature(signature)
             if index:  # Random weights on all but one prevent errors from cancelling.
-                weight = secrets.randbits(128)
+                weight = _draw_weight()
                 point, signature_point = (
                     point.scalar_mul(weight),
                     signature_point.scalar_mul(weight),
@@ -193,7 +198,7 @@ def verify_independent_signatures(triples: Sequence[tuple[bytes, bytes, bytes]])
     loops, signature_total = [], _G1_INFINITY
     try:
         for public_key, message, signature in triples:
-            weight = secrets.randbits(128)
+            weight = _draw_weight()
             point = BlstP1Element.hash_to_group(message, SIGNATURE_DOMAIN).scalar_mul(weight)
             loops.append(miller_loop(point, _decode_uncached_key(public_key)))
             signature_total += _decode_signature(signature).scalar_mul(weight)
@@ -215,22 +220,22 @@ def uncompress_signature(signature: bytes) -> bytes:
     return G1Point.from_compressed_bytes_unchecked(signature).to_xy_bytes_be()
 
 
-def aggregate_signatures(uncompressed_signatures: Iterable[bytes]) -> bytes:
-    """Return the compressed sum, which is unverified."""
+def _sum_points(points: Iterable[G1Point]) -> bytes:
+    """`points` decodes each signature as it is consumed."""
     try:
-        points = map(G1Point.from_xy_bytes_unchecked_be, uncompressed_signatures)
         return sum(points, G1Point.identity()).to_compressed_bytes()
     except ValueError as error:
         raise InvalidPointError(f"signature is not on the curve: {error}") from error
+
+
+def aggregate_signatures(uncompressed_signatures: Iterable[bytes]) -> bytes:
+    """Return the compressed sum, which is unverified."""
+    return _sum_points(map(G1Point.from_xy_bytes_unchecked_be, uncompressed_signatures))
 
 
 def sum_signatures(signatures: Iterable[bytes]) -> bytes:
     """Return the sum of compressed `signatures`, which is unverified."""
-    try:
-        points = map(G1Point.from_compressed_bytes_unchecked, signatures)
-        return sum(points, G1Point.identity()).to_compressed_bytes()
-    except ValueError as error:
-        raise InvalidPointError(f"signature is not on the curve: {error}") from error
+    return _sum_points(map(G1Point.from_compressed_bytes_unchecked, signatures))
 
 
 def combine_signatures(terms: Iterable[tuple[bytes, int]], *, divisor: int = 1) -> bytes:
