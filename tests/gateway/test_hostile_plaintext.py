@@ -75,10 +75,14 @@ def test_payload_whose_reseal_exceeds_a_record_delays_no_other_reseal():
             request_ids = [f"{item_count}-{max(index, 1)}" for index in range(item_count)]
             payload = encrypt_encoded_items(keyring, [item] * item_count)
             append_accept(cluster, request_ids, [b""] * item_count, payload, is_itemized=False)
-        cluster.loop.run_for(1)
-        oversized_row, _ = cluster.read_tables("gateway-0").due_reseals.scan()
+
+        def list_due_rows():
+            return list(cluster.read_tables("gateway-0").due_reseals.scan())
+
+        cluster.loop.run_until(lambda: len(list_due_rows()) == 2, timeout_s=1)
+        oversized_row, _ = list_due_rows()
         cluster.loop.run_for(8)
-        assert list(cluster.read_tables("gateway-0").due_reseals.scan()) == [oversized_row]
+        assert list_due_rows() == [oversized_row]
         operation = call_gateway(clients, cluster.machines["gateway-0"], "id", "text")
         assert operation.get_status() == "certified"
 

@@ -2,6 +2,7 @@ from collections import Counter
 from unittest.mock import patch
 
 from tests.simulation.loop import CURRENT_PROCESS
+from venire.protocol.entries import Sync, encode_record
 from venire.replica import peers
 from venire.replica.messages import Poll, Response, Share, Status
 from venire.replica.shares import ShareCollector
@@ -55,6 +56,11 @@ def test_replica_of_the_other_role_is_polled_less_often_until_it_fails_to_answer
     cluster.loop.intercept_messages(Poll, record_poll)
     cluster.loop.run_for(4)
     assert counts["gateway-0", "gateway-1"] >= 39 and 7 <= counts["gateway-0", "signer-0"] <= 10
+    assert 7 <= counts["signer-0", "signer-1"] <= 11 and 7 <= counts["signer-0", "gateway-0"] <= 11
+    counts.clear()
+    for index in range(40):  # A signer that lacks a signature polls the other signers each time.
+        cluster.log.append_record(encode_record(Sync(index.to_bytes(32))))
+        cluster.loop.run_for(0.1)
     assert counts["signer-0", "signer-1"] >= 19 and 7 <= counts["signer-0", "gateway-0"] <= 11
     assert not cluster.loop.run_until(is_signer_down, timeout_s=2)
     cluster.loop.block_links([("signer-0", "gateway-0")])
