@@ -13,6 +13,8 @@ from tests.gateway.test_admission import (
 )
 from tests.gateway.test_light import alter_rounds
 from tests.gateway.test_tenant_directory import start_network
+from tests.simulation.clients import TENANT
+from venire.archive import key_lookups
 from venire.archive.follower import Follower
 from venire.archive.reads.answers import AnswerReader
 from venire.archive.reads.barriers import LedgerReads
@@ -22,6 +24,7 @@ from venire.gateway.executor.scheduler import Scheduler
 from venire.gateway.source.rounds import RemoteStore
 from venire.protocol.entries import Settle
 from venire.protocol.messages import Task
+from venire.protocol.requests import compute_request_key
 
 LIGHT_NAME = "gateway-2"
 
@@ -152,3 +155,18 @@ def test_loaded_gateway_binds_nothing_on_arrival_behind_a_slow_batch(cluster, mo
         start_bulk_call(cluster, request_ids, gateway=LIGHT_NAME, deadline_ms=16_000)
         cluster.loop.run_for(1.2)
     assert count_bound_requests(cluster, range(10)) == 5
+
+
+@pytest.mark.parametrize("max_queue_length", [1, 256])
+def test_large_and_small_lookups_are_answered_in_order(cluster, monkeypatch, max_queue_length):
+    monkeypatch.setattr(key_lookups, "_MAX_QUEUE_LENGTH", max_queue_length)
+    assert count_statuses(cluster, start_bulk_call(cluster, ["id"])) == {"certified": 1}
+    key, replies = compute_request_key(TENANT.tenant_id, "id"), []
+    process = cluster.machines["gateway-0"].process
+    connection = cluster.archives[process]._feed.connections[LIGHT_NAME]
+    cluster.loop.intercept_messages(BoundKeys, lambda _, __, item: replies.append(item) or [])
+    for index, key_count in enumerate([100, 1, 100]):
+        keys = (*(number.to_bytes(32) for number in range(key_count)), key)
+        process.call_soon(connection.handle_message, LookUpKeys(index, keys))
+    cluster.loop.run_for(0.1)
+    assert replies == [BoundKeys(index, (key,)) for index in range(3)]

@@ -48,6 +48,11 @@ class DiskStore(MemoryStore):
     def start_sync(self):
         return self._sync_batches(list(self.undo_batches), duration_s=0.0005)
 
+    async def get_many_in_thread(self, keys):
+        rows = self.get_many(keys)
+        await asyncio.sleep(0.001)
+        return rows
+
     async def sync_in_thread(self):
         await self._sync_batches(list(self.undo_batches), duration_s=0.02)
 

@@ -55,7 +55,12 @@ class Archive:
         self._eraser = Eraser(follower, keyring, self._usage)
         self._takeover = Takeover(config.name, follower.ledger, reader)
         parts = FeedParts(
-            follower, RoundIndex(follower), self._takeover, self._reads, self._handle_call
+            follower,
+            RoundIndex(follower),
+            self._takeover,
+            self._reads,
+            self._tasks,
+            self._handle_call,
         )
         self._local = LocalFeedConnection(parts)
         self._feed = FeedServer(parts, self._local, self._get_sweep_progress)

@@ -1,13 +1,13 @@
 """An archive's end of the connection to one gateway, which is its own or another."""
 
-from collections.abc import Callable, Iterable, Sequence
-from itertools import compress, filterfalse
-from operator import not_
+from collections.abc import Callable
+from itertools import filterfalse
 from typing import Any, Final, NamedTuple
 
 import msgspec
 
 from venire.archive.follower import Follower
+from venire.archive.key_lookups import KeyLookups
 from venire.archive.reads.barriers import LedgerReads
 from venire.archive.round_index import IndexedRound, RoundIndex
 from venire.archive.takeover import Takeover
@@ -25,13 +25,12 @@ from venire.protocol.entries import (
 )
 from venire.protocol.epochs import Epoch, list_required_epochs
 from venire.protocol.header import Header, SignedHeader
+from venire.runtime import BackgroundTasks
 from venire.transport.batching import BatchSender
 from venire.transport.messaging import MessageConnection
 
 # A round that does not concern the subscriber is sent only after this much log time.
 _IDLE_INTERVAL_MS: Final = 100
-# A lookup whose key nobody has bound after this many later lookups belongs to a rejected request.
-_MAX_WATCHED_KEY_COUNT: Final = 2**17
 
 
 class FeedParts(NamedTuple):
@@ -39,6 +38,7 @@ class FeedParts(NamedTuple):
     round_index: RoundIndex
     takeover: Takeover
     reads: LedgerReads
+    tasks: BackgroundTasks
     handle_call: Callable[[Caller, Read | Cancel | Perform], None]
 
 
@@ -57,8 +57,7 @@ class FeedConnection(MessageConnection[Any]):
         # Of the latest message in this subscription.
         self._epoch: Epoch | None = None
         self._time_ms = 0
-        # The keys of the subscriber's lookups that are still unbound, in two generations.
-        self._watched_keys: tuple[set[bytes], set[bytes]] = set(), set()
+        self._lookups = KeyLookups(name, parts.follower, parts.tasks, self._send_or_abort)
 
     def is_live(self) -> bool:
         return self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
@@ -71,8 +70,7 @@ class FeedConnection(MessageConnection[Any]):
             for call in message.calls:
                 parts.handle_call(self, call)
         elif isinstance(message, feed.LookUpKeys):
-            keys = self._look_up_keys(message.request_keys)
-            self._send_or_abort(feed.BoundKeys(message.lookup_id, keys))
+            self._lookups.start_lookup(message)
         elif isinstance(message, feed.Subscribe):
             self._subscribe_gateway(message.after_round)
         else:
@@ -109,7 +107,7 @@ class FeedConnection(MessageConnection[Any]):
         is_due = epoch is not self._epoch or header.time_ms >= self._time_ms + _IDLE_INTERVAL_MS
         finished_keys = indexed.finished_keys_by_gateway.get(self.name, [])
         unbound_keys = self._list_unbound_keys(entries)
-        taken_keys = self._pop_taken_keys(completed.bound_keys, entries, unbound_keys)
+        taken_keys = self._lookups.pop_taken_keys(completed.bound_keys, entries, unbound_keys)
         if not (is_due or follows_gap or entries or finished_keys or taken_keys or indexed.records):
             return
         ledger, records, previous = self._follower.ledger, self._follower.get_records(), self._epoch
@@ -146,26 +144,6 @@ class FeedConnection(MessageConnection[Any]):
             )
         )
 
-    def _watch_keys(self, keys: Iterable[bytes]) -> None:
-        if len(self._watched_keys[-1]) > _MAX_WATCHED_KEY_COUNT // 2:
-            self._watched_keys = self._watched_keys[-1], set()
-        self._watched_keys[-1].update(keys)
-
-    def _pop_taken_keys(
-        self, bound_keys: list[bytes], entries: list[LoggedEntry], unbound_keys: list[bytes]
-    ) -> tuple[bytes, ...]:
-        """Otherwise the subscriber would execute a request of which it holds only a retry."""
-        taken_keys: set[bytes] = set()
-        for watched_keys in filter(None, self._watched_keys):
-            kept_keys = watched_keys.intersection(unbound_keys)
-            for logged in entries:
-                if isinstance(logged.entry, Accept):
-                    watched_keys.difference_update(logged.entry.request_keys)
-            watched_keys |= kept_keys
-            taken_keys |= watched_keys.intersection(bound_keys)
-            watched_keys -= taken_keys
-        return tuple(sorted(taken_keys))
-
     def _list_outcome_leaves(
         self, update: RoundUpdate, entries: list[LoggedEntry]
     ) -> tuple[bytes, ...]:
@@ -178,22 +156,6 @@ class FeedConnection(MessageConnection[Any]):
     def _read_effects(self, header: Header) -> tuple[bytes, bytes]:
         """Return what a subscriber needs in order to check its tenants against `header`."""
         return b"", b""
-
-    def _look_up_keys(self, keys: Sequence[bytes]) -> tuple[bytes, ...]:
-        """Return the keys for `BoundKeys`, and watch the unbound ones.
-
-        The subscriber may have lost its own pending requests, which a retry then restores.
-        """
-        ledger, bound_keys = self._follower.ledger, list[bytes]()
-        accepts = ledger.requests.pending.accepts_by_key
-        if pending_keys := [*filter(accepts.__contains__, keys)]:
-            bound_keys += (key for key in pending_keys if accepts[key].gateway != self.name)
-            keys = [*filterfalse(accepts.__contains__, keys)]
-        if any(outcomes := ledger.tables.outcomes.get_many(keys)):
-            bound_keys += compress(keys, outcomes)
-            keys = [*compress(keys, map(not_, outcomes))]
-        self._watch_keys(keys)
-        return tuple(bound_keys)
 
     def _list_unbound_keys(self, entries: list[LoggedEntry]) -> list[bytes]:
         get_state = self._follower.ledger.requests.get_state

@@ -260,7 +260,10 @@ class RocksStore:
         staging_parent = directory.parent if stages_in_parent else directory
         self.stage_rows: RowStager = partial(_stage_rows, staging_parent / _STAGING_DIRECTORY_NAME)
         self._executor, self._sync_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
-        self._compaction_executor = ThreadPoolExecutor(1)
+        self._compaction_executor, self._read_executor = (
+            ThreadPoolExecutor(1),
+            ThreadPoolExecutor(1),
+        )
         self._directory = directory
         self._info_log_location = 0, 0  # The inode, and the offset through which it was read.
         with ExitStack() as stack:
@@ -366,6 +369,10 @@ class RocksStore:
         with self._errors:
             values = self._get_family(keys[0]).get(cast("list[Any]", keys))
         return cast("list[bytes | None]", values)
+
+    def get_many_in_thread(self, keys: list[bytes]) -> asyncio.Future[list[bytes | None]]:
+        """RocksDB reads several rows without the GIL. `keys` must not be those of payloads."""
+        return asyncio.get_running_loop().run_in_executor(self._read_executor, self.get_many, keys)
 
     def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
         is_payload = start.startswith(PAYLOAD_PREFIX)
@@ -614,6 +621,7 @@ class RocksStore:
         self._executor.shutdown()
         self._sync_executor.shutdown()
         self._compaction_executor.shutdown()
+        self._read_executor.shutdown()
         self._handles.clear()
         # Each of these holds the database open, and is released even if its flush fails.
         for family in self._families.values():

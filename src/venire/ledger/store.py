@@ -92,13 +92,16 @@ class Table(Generic[Row]):
     def encode_key(self, key: bytes | int) -> bytes:
         return self._prefix + (key if isinstance(key, bytes) else key.to_bytes(8))
 
+    def encode_keys(self, keys: Iterable[bytes]) -> list[bytes]:
+        return [self._prefix + key for key in keys]
+
     def get(self, key: bytes | int) -> Row | None:
         full_key = self.encode_key(key)
         data = self._changes[full_key] if full_key in self._changes else self._store.get(full_key)
         return None if data is None else self._decode(data)
 
     def get_many(self, keys: Iterable[bytes]) -> list[Row | None]:
-        full_keys = [self._prefix + key for key in keys]
+        full_keys = self.encode_keys(keys)
         values = map(self._changes.get, full_keys, self._store.get_many(full_keys))
         return [None if data is None else self._decode(data) for data in values]
 
