@@ -202,7 +202,7 @@ When the circuit breaker opens, the gateway now cancels its running batches, and
 **That misses 2 s and 80%.** The breaker opened after 0.9 s. One batch of 17 is 4.5 MB, and the link's buffer holds 1 MB, so its checks took 2.4 s with retransmissions, and the window then stayed too small to fill the link.
 At 400 Mbit/s a batch is a tenth of that share, but this was not measured. What stands in the way is that direct sends are not paced.
 
-A task also goes directly if its caches have a queue of over 300 ms. They used to queue for up to 1.5 s, which closed the window beside a free uplink. Only a test covers that.
+A task also went directly if its caches had a queue of over 300 ms. That [collapsed three real sites](three-sites.md), and is deleted.
 
 ## A stall and a rolling restart on Zen 5
 

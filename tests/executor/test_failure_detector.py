@@ -109,6 +109,24 @@ def test_failing_cache_excludes_no_node(network):
     assert network.count_eligible_nodes() == 80
 
 
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_delay_of_a_cache_leaves_no_node_out_of_a_draw(create_timed_network, is_cached):
+    def delay_checkers(effect):
+        is_check = isinstance(effect, SendTask) and effect.task.draw
+        if is_check and is_cached:
+            network.executor.handle_cached_delivery(effect.task.task_id, effect.public_keys, 400, 1)
+        network.delays_ms = delays_ms if is_check else {}
+        return True
+
+    network = create_timed_network(100, core_count=32)
+    delays_ms = {
+        node.public_key: 150 if index < 10 else 40 for index, node in enumerate(network.nodes)
+    }
+    network.filter_effect = delay_checkers
+    apply_load(network, duration_s=4)
+    assert any(report.excluded for report in network.list_effects(BatchReport)) != is_cached
+
+
 def test_pool_that_slows_down_as_a_whole_is_asked_no_more(network):
     asked_count = compute_mean_asked_count(network)
     network.slowdown = 30

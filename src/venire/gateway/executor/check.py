@@ -438,6 +438,8 @@ class Check:
             self._detector.record_late_response()
         self._times.response.add_sample(service_time_ms)
         self._times.finish.add_sample(service_time_ms + finish_ms)
+        if node in self._fallback_times_ms:  # Its delay may be that of a cache.
+            return
         # Without a median, the member is among the first quarter.
         median_ms = self._times.finish.median_ms or 2 * (service_time_ms + finish_ms)
         ratio = service_time_ms / (median_ms + latency.TIMEOUT_MARGIN_MS)
@@ -523,7 +525,9 @@ class Check:
         median_ms = min(latency.MAX_SLOWDOWN * median_ms, self._times.finish.median_ms or 0.0)
         factor = self._compute_backoff(min(self._silent_count, self._count_expected_votes()))
         # A queue spreads the reply times. Without one, late nodes could raise the factor at will.
-        factor *= 1 + (self._detector.timeout_factor - 1) * self._congestion
+        # Caches always queue, and each committee has its own.
+        weight = 1.0 if self._fallback_times_ms else self._congestion
+        factor *= 1 + (self._detector.timeout_factor - 1) * weight
         service_ms = min(factor * median_ms, max(max_service_ms, median_ms))
         return service_ms + self._margin_ms / 2
 
