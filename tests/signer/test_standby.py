@@ -11,7 +11,7 @@ from tests.simulation.storage import LOG_NAME
 from venire.archive.signer_selection import ACTIVATION_DURATION_S
 from venire.protocol import bls
 from venire.protocol.entries import Sync, encode_record
-from venire.replica.messages import Share
+from venire.replica.messages import Poll, Share
 from venire.signer.signer import Signer
 
 PRIMARY_NAMES = {"signer-0", "signer-1", "signer-2"}
@@ -80,6 +80,11 @@ FAULTS = {
     "invalid shares": lambda cluster, name: corrupt_shares(
         cluster, name, lambda _, share: [replace(share, signature=bls.sign_message(1, b""))]
     ),
+    "other verdicts": lambda cluster, name: corrupt_shares(
+        cluster,
+        name,
+        lambda _, share: [replace(share, proposal=replace(share.proposal, invalid_positions=(0,)))],
+    ),
     "no shares for one archive": lambda cluster, name: corrupt_shares(
         cluster, name, lambda peer, share: [share] * (peer.name != "gateway-0")
     ),
@@ -94,6 +99,14 @@ def test_two_faulty_primaries_delay_a_round_briefly(cluster, validation_counts, 
     for name in ("signer-0", "signer-2"):
         FAULTS[fault](cluster, name)
     assert measure_longest_stall_s(cluster, 3) < ROUND_INTERVAL_S + 0.12
+
+
+def test_signers_stay_active_while_a_primary_responds_without_signing(cluster, validation_counts):
+    FAULTS["no log"](cluster, "signer-1")
+    cluster.loop.run_for(0.5)
+    polls = cluster.loop.record_messages(Poll, "gateway-0")
+    cluster.loop.run_for(2 * ACTIVATION_DURATION_S)
+    assert polls and not any(poll.allows_standby for poll in polls)
 
 
 def test_signers_stand_by_again_after_a_primary_has_recovered(cluster, validation_counts):

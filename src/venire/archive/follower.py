@@ -392,9 +392,9 @@ class Follower(Replica):
     def _handle_share(self, signer_name: str, share: Share) -> bool:
         self._signer_monitor.record_share(signer_name, self._loop.time())
         self.proposed_rules_version = share.proposal.header.rules_version
-        if is_kept := super()._handle_share(signer_name, share):
-            self._selection.handle_share(share.proposal.header.round)
-        return is_kept
+        is_stored = super()._handle_share(signer_name, share)
+        self._selection.handle_share(signer_name, share.proposal.header.round, is_stored=is_stored)
+        return is_stored
 
     def _has_threshold(self, round_number: int) -> bool:
         signers = self.get_signers_after(self.signed_header)
