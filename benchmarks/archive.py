@@ -30,7 +30,12 @@ from venire.cluster.bench.texts import derive_text, generate_texts
 from venire.cluster.launcher import LocalCluster
 
 PEAK_RATE = 500  # Submissions a second, and the calls that one process offers.
-TIMEOUT_S = 2.0
+TIMEOUT_S = 2.0  # A later answer counts as none.
+# A cancelled call closes its connection, and the handshakes would then saturate a shared machine.
+CANCEL_TIMEOUT_S = 10.0
+LOOKUP_CONNECTION_COUNT = 32  # Per process and gateway.
+SUBMISSION_CONNECTION_COUNT = 160
+CONNECT_DURATION_S = 3.0
 LEDGER_GATEWAY_COUNT = 3
 BULK_SIZE = 250
 
@@ -48,11 +53,11 @@ def run_cluster(directory, **options):
         cluster.down()
 
 
-def create_session(config, timeout_s, *, limit=500):
+def create_session(config, timeout_s, *, connection_count=0):
     context = ssl.create_default_context(cafile=config.ca_path)
     return aiohttp.ClientSession(
         headers={"Authorization": f"Bearer {config.api_key}"},
-        connector=aiohttp.TCPConnector(limit=limit, ssl=context),
+        connector=aiohttp.TCPConnector(limit=0, limit_per_host=connection_count, ssl=context),
         timeout=aiohttp.ClientTimeout(total=timeout_s),
     )
 
@@ -61,8 +66,12 @@ def create_submission(texts):
     return {"request_id": (request_id := uuid4().hex), "text": derive_text(texts, request_id)}
 
 
-async def offer_load(config, rate, duration_s, answer_count):
+async def offer_load(config, rate, start_s, duration_s, answer_count):
     """Return the latencies of all calls and of each 429. 0 answers means submissions."""
+
+    async def open_connection(url):
+        async with session.get(f"{url}/healthz") as response:
+            await response.read()
 
     async def send_call(url, due_s):
         if answer_count:
@@ -81,14 +90,16 @@ async def offer_load(config, rate, duration_s, answer_count):
         if reply["status"] != "certified":
             return inf
         assert reply["text"] == text
-        return time.monotonic() - due_s
+        return latency_s if (latency_s := time.monotonic() - due_s) < TIMEOUT_S else inf
 
     random, texts, tasks, rejection_times_s = Random(), generate_texts(), [], []
     numbers = Random(0).sample(range(answer_count), answer_count)
     weights = list(accumulate(1 / (rank + 1) for rank in range(answer_count)))
     urls = cycle(f"{url}/v1/requests" for url in config.gateway_urls)
-    async with create_session(config, TIMEOUT_S) as session:
-        start_s = due_s = time.monotonic()
+    count = LOOKUP_CONNECTION_COUNT if answer_count else SUBMISSION_CONNECTION_COUNT
+    async with create_session(config, CANCEL_TIMEOUT_S, connection_count=count) as session:
+        await asyncio.gather(*map(open_connection, list(config.gateway_urls) * count))
+        due_s = start_s
         while (due_s := due_s + random.expovariate(rate)) < start_s + duration_s:
             await asyncio.sleep(due_s - time.monotonic())
             tasks.append(asyncio.create_task(send_call(next(urls), due_s)))
@@ -157,11 +168,16 @@ def measure_lookups(directory, answer_count, rates, submission_rate, duration_s)
         start_load = partial(
             pool.submit, run_coroutine, offer_load, load_client_config(cluster.config_path)
         )
-        start_load(submission_rate, 3, 0).result()
+        start_load(submission_rate, time.monotonic() + CONNECT_DURATION_S, 3, 0).result()
         for rate in rates:
-            count, start_s = -(-rate // PEAK_RATE), read_loop_time_s(cluster)
-            submissions = start_load(submission_rate, duration_s, 0)
-            lookups = [start_load(rate / count, duration_s, answer_count) for _ in range(count)]
+            count, period = (
+                -(-rate // PEAK_RATE),
+                (time.monotonic() + CONNECT_DURATION_S, duration_s),
+            )
+            submissions = start_load(submission_rate, *period, 0)
+            lookups = [start_load(rate / count, *period, answer_count) for _ in range(count)]
+            time.sleep(CONNECT_DURATION_S)
+            start_s = read_loop_time_s(cluster)
             click.echo(
                 f"{rate} lookups a second: {describe_latencies(lookups)}; "
                 f"submissions: {describe_latencies([submissions])}; "

@@ -81,7 +81,7 @@ async def offer_load(config, rates, *options):
     start_s, duration_s, deadline_ms = options
     random, texts, counts, latencies_s = Random(), generate_texts(), Counter(), []
     urls, decoder = config.gateway_urls[LEDGER_GATEWAY_COUNT:], msgspec.json.Decoder(Line)
-    async with create_session(config, None, limit=0) as session, asyncio.TaskGroup() as tasks:
+    async with create_session(config, None) as session, asyncio.TaskGroup() as tasks:
         for index, rate in enumerate(rates):
             due_s = start_s + index * duration_s
             end_s, call_rate = due_s + duration_s, rate / GENERATOR_COUNT / BULK_SIZE
