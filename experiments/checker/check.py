@@ -2,6 +2,7 @@
 
 import base64
 import copy
+import gc
 import hashlib
 import json
 import math
@@ -9,6 +10,7 @@ import os
 import subprocess
 import sys
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from experiments.checker.load import PLAIN_ID_PREFIX
@@ -43,6 +45,7 @@ MEMBERS = {
 # What a recorder that does not run the processes omits.
 SUMMARY_DEFAULTS = {
     "dead_names": [],
+    "unready_gateways": [],
     "log_events": {},
     "is_upgrade": False,
     "has_other_load": False,
@@ -469,6 +472,8 @@ def check_history(record, local_outputs):
             "the ledger's totals differ from the bound IDs",
             (status["certified_count"], status["refused_count"], bound_counts.total()),
         )
+    if summary["unready_gateways"]:
+        report("C23", "a gateway is unready 90 s after the last fault", summary["unready_gateways"])
     if summary["dead_names"]:
         report("C23", "a process exited without a fault", summary["dead_names"])
     return violations
@@ -480,7 +485,7 @@ def check_public_log(directory, reply_paths, *, is_secondary):
     commands = [("B1 C1", ["verify", path, "--log", exports[-1]]) for path in reply_paths]
     if not is_secondary:
         state = directory / "audit-state"
-        commands.append(("C17 A30", ["audit", exports[0], "--processes", "4", "--state", state]))
+        commands.append(("C17 A30", ["audit", exports[0], "--state", state]))
     for promises, arguments in commands:
         result = subprocess.run([VENIRE, *arguments, *genesis], capture_output=True, text=True)
         if result.returncode:
@@ -536,12 +541,18 @@ def print_plain_load(calls):
 
 
 def check_directory(directory):
+    gc.disable()
     record = load_record(directory)
-    violations = check_history(record, run_local_models(directory, record)) | check_public_log(
-        directory,
-        [directory / "replies.jsonl", *directory.glob("job-output.jsonl")],
-        is_secondary=record["summary"]["is_secondary"],
-    )
+    with ThreadPoolExecutor(1) as executor:
+        log_violations = executor.submit(
+            check_public_log,
+            directory,
+            [directory / "replies.jsonl", *directory.glob("job-output.jsonl")],
+            is_secondary=record["summary"]["is_secondary"],
+        )
+        violations = check_history(record, run_local_models(directory, record))
+        print(f"the history has {len(violations)} kinds of violation", flush=True)
+    violations |= log_violations.result()
     states = Counter(str(result["state"]) for call in record["calls"] for result in call["results"])
     print(f"{len(record['calls'])} calls, results:", dict(states))
     print("key probes:", dict(Counter((row["is_revoked"], row["http"]) for row in record["keys"])))

@@ -361,7 +361,7 @@ class Workload:
             text = " ".join(self.random.choices(WORDS, k=self.random.randint(3, 60)))
             item = {"request_id": f"{PLAIN_ID_PREFIX}{next(self.counter)}", "text": text}
             gateway = self.random.randrange(first_gateway, self.gateway_count)
-            await self.recorder.send_call("post", 0, gateway, [item], timeout_s=60)
+            await self.recorder.send_call("post", 0, gateway, [item], timeout_s=15)
 
         if rate_per_s:
             for step in range(1, 6):

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import json
 import random
 import shutil
@@ -50,47 +51,54 @@ async def wait_until_ready(recorder, timeout_s):
     """Return the gateways that are still unready."""
     end_time_s, unready = time.monotonic() + timeout_s, range(len(recorder.urls))
     while unready and time.monotonic() < end_time_s:
-        unready = [index for index in unready if not await probe_readiness(recorder, index, 2)]
+        results = await asyncio.gather(*(probe_readiness(recorder, item, 2) for item in unready))
+        unready = [item for item, is_ready in zip(unready, results, strict=True) if not is_ready]
         await asyncio.sleep(0.3)
     return unready
 
 
-async def read_final_states(recorder):
-    """Read every ID from three random gateways, and one of the plain load from one.
+def print_progress(message):
+    print(time.strftime("%T"), message, flush=True)
 
-    Of the plain load's IDs that got status 200, only a tenth are read. Usage counts them all.
+
+async def read_final_states(recorder, gateways):
+    """Read every ID from three of `gateways`, and one of the plain load from one.
+
+    Of the plain load's IDs that got status 200 or 429, a tenth are read. Usage counts them all.
     """
     recorder.files["calls"].flush()
     keys = {
         (row["tenant"], item["request_id"])
         for row in check.read_rows(recorder.directory / "calls.jsonl")
         for item in row["items"]
-        if not (item["request_id"].startswith(PLAIN_ID_PREFIX) and row["http"] == 200)
+        if not (item["request_id"].startswith(PLAIN_ID_PREFIX) and row["http"] in (200, 429))
         or random.random() < 0.1
     }
-    gateways = range(len(recorder.urls))
-    reads = (
+    reads = [
         (key, gateway)
         for key in keys
-        for gateway in random.sample(gateways, 1 if key[1].startswith(PLAIN_ID_PREFIX) else 3)
-    )
+        for gateway in random.sample(
+            gateways, 1 if key[1].startswith(PLAIN_ID_PREFIX) else min(len(gateways), 3)
+        )
+    ]
 
     async def read_keys():
-        for (tenant, request_id), gateway in reads:
+        while reads:
+            if len(reads) % 10_000 == 0:
+                print_progress(f"{len(reads)} reads remain")
+            (tenant, request_id), gateway = reads.pop()
             for _ in range(20):
+                items = [{"request_id": request_id}]
                 row = await recorder.send_call(
-                    "get",
-                    tenant,
-                    gateway,
-                    [{"request_id": request_id}],
-                    wait_ms=50_000,
-                    phase="final",
+                    "get", tenant, gateway, items, wait_ms=50_000, phase="final"
                 )
                 if row["http"] not in (None, 429, 503):
                     break
+                gateway = random.choice(gateways)
                 await asyncio.sleep(0.2)
 
-    await asyncio.gather(*(read_keys() for _ in range(60)))
+    print_progress(f"{len(reads)} reads remain")
+    await asyncio.gather(*(read_keys() for _ in range(20 * min(len(gateways), 12))))
 
 
 async def cycle_keys(cluster, recorder, duration_s):
@@ -211,33 +219,35 @@ async def run_clients(cluster, recorder, workload, options):
     )
 
 
-async def finish_record(cluster, recorder, workload, auditor_key, **summary):
+async def finish_record(cluster, recorder, workload, auditor_key, *, timeout_s=90, **summary):
     """Read the final states, and save summary.json and the exports."""
     directory = recorder.directory
-    if unready := await wait_until_ready(recorder, 90):
-        raise RuntimeError(f"C23: gateways {unready} are unready 90 s after the last fault")
+    summary["unready_gateways"] = unready = await wait_until_ready(recorder, timeout_s)
+    gateways = [index for index in range(len(recorder.urls)) if index not in unready]
+    print_progress(f"{len(workload.tasks)} calls remain; the gateways {unready} are unready")
     while workload.tasks:
         await asyncio.gather(*workload.tasks)
-    await read_final_states(recorder)
+    await read_final_states(recorder, gateways)
     await asyncio.sleep(3)
     summary |= {
         "tenant_ids": [key.split("_")[1] for key in recorder.api_keys],
         "model_ids": recorder.model_ids,
         "default_models": ["shipped", "second", "second"],
-        "usage": [
-            await fetch_json(recorder, index, "/v1/usage", auditor_key)
-            for index in range(len(recorder.urls))
-        ],
-        "status": await fetch_json(recorder, 0, "/v1/status", auditor_key),
+        "usage": await asyncio.gather(
+            *(fetch_json(recorder, index, "/v1/usage", auditor_key) for index in gateways)
+        ),
+        "status": await fetch_json(recorder, gateways[0], "/v1/status", auditor_key),
     }
     (directory / "summary.json").write_text(json.dumps(summary))
     await recorder.close()
     shutil.copy(cluster.directory / "genesis.json", directory)
+    print_progress("exporting")
+    urls = [recorder.urls[index] for index in gateways]
     options = ["--ca", recorder.ca_path] * bool(recorder.ca_path)
     if summary["is_secondary"]:
-        urls, options = recorder.urls[:1], [*options, "--epochs-only"]
+        urls, options = urls[:1], [*options, "--epochs-only"]
     else:
-        urls, options = recorder.urls[:4], [*options, "--auditor-key", auditor_key]
+        urls, options = urls[:4], [*options, "--auditor-key", auditor_key]
     await asyncio.gather(
         *(
             run_venire("export", "--url", url, "--output", directory / f"export-{index}", *options)
@@ -257,7 +267,8 @@ async def watch_readiness(recorder, gateway):
         if is_unready:
             row = {"kind": "unready", "names": [f"gateway-{gateway}"], "start": ready_time}
             recorder.write_row("faults", row | {"end": time.time()})
-            print(f"gateway-{gateway} was unready for {time.time() - ready_time:.1f} s", flush=True)
+            if (duration_s := time.time() - ready_time) > 3:
+                print_progress(f"gateway-{gateway} was unready for {duration_s:.1f} s")
         ready_time, is_unready = start_time, False
 
 
@@ -276,13 +287,13 @@ async def record_network(options, directory):
         await asyncio.sleep(1)
     else:
         raise RuntimeError(f"{status['serving_node_count']} of {options.nodes} nodes serve")
-    print(f"{time.strftime('%T')} the load starts in round {status['round']}", flush=True)
+    print_progress(f"the load starts in round {status['round']}")
     workload = Workload(recorder, options.seed)
     gateways = range(len(recorder.urls))
     watchers = [asyncio.create_task(watch_readiness(recorder, gateway)) for gateway in gateways]
     await run_clients(cluster, recorder, workload, options)
-    print(f"{time.strftime('%T')} the load has ended", flush=True)
-    await wait_until_ready(recorder, 90)
+    print_progress("the load has ended")
+    await wait_until_ready(recorder, 30)  # The faults have ended 60 s before the load.
     await asyncio.sleep(2)
     for watcher in watchers:
         watcher.cancel()
@@ -291,6 +302,7 @@ async def record_network(options, directory):
         recorder,
         workload,
         auditor_key,
+        timeout_s=10,
         has_other_load=options.secondary or options.other_load,
         is_secondary=options.secondary,
     )
@@ -322,7 +334,9 @@ def main():
         parser.error("--prune-age would erase the requests of the other recorders")
     options.name = f"recorder-{options.seed}"
     options.output.mkdir(parents=True)
+    gc.set_threshold(100_000)
     uvloop.run(record_network(options, options.output.resolve()))
+    print_progress("the record is complete")
     return 0 if options.no_check else check.check_directory(options.output.resolve())
 
 

@@ -27,6 +27,7 @@ from experiments.checker.record import (
     add_load_options,
     create_tenants,
     finish_record,
+    print_progress,
     run_clients,
     train_second_model,
     wait_until_ready,
@@ -134,7 +135,7 @@ async def run_trial(options, directory):
         )
         recorder = Recorder(directory, json.loads((cluster.directory / "cluster.json").read_text()))
         auditor_key = await create_tenants(cluster, recorder, options.name)
-        print(f"{time.strftime('%T')} the load starts", flush=True)
+        print_progress("the load starts")
         workload = Workload(recorder, options.seed)
         memory_task = asyncio.create_task(sample_memory(cluster, recorder))
         await run_scenario(cluster, recorder, workload, options)
