@@ -10,7 +10,10 @@ from venire.feed.calls import Caller, Cancel, Read
 from venire.feed.read_rotation import ReadRotation
 
 # Per iteration of the loop, which also does all the work that the rounds have waiting.
-_SLICE_DURATION_S: Final = 0.0005
+_MIN_SLICE_DURATION_S: Final = 0.0005
+# An iteration of a saturated loop applies many rounds, so the slice after it gets this share.
+_SLICE_SHARE: Final = 0.15
+_MAX_SLICE_DURATION_S: Final = 0.05
 
 
 class ReadQueue:
@@ -28,12 +31,17 @@ class ReadQueue:
         self._reads.cancel_read(caller, cancel)
 
     async def run(self) -> None:
+        duration_s = 0.0
         while True:
             await self._read_event.wait()
-            end_time_s = time.monotonic() + _SLICE_DURATION_S
+            end_time_s = time.monotonic() + max(duration_s, _MIN_SLICE_DURATION_S)
             while self._rotation and time.monotonic() < end_time_s:
                 self._rotation.serve_next_read()
             if self._rotation:
+                start_time_s = time.monotonic()
                 await asyncio.sleep(0)
+                duration_s = _SLICE_SHARE * (time.monotonic() - start_time_s)
+                duration_s = min(duration_s, _MAX_SLICE_DURATION_S)
             else:
+                duration_s = 0.0
                 self._read_event.clear()
