@@ -47,6 +47,7 @@ def measure_model_costs(engine: Engine, texts: Sequence[str]) -> ModelCosts:
         output_size_bytes=fmean(map(len, results)),
         json_size_bytes=fmean(len(msgspec.json.encode(output)) for output in outputs),
         signature_cpu_s=signature_cpu_s,
+        is_threaded=engine.footprint.task_bytes > 0,
     )
 
 

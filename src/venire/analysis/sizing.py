@@ -24,6 +24,8 @@ class ModelCosts(NamedTuple):
     json_size_bytes: float
     # One BLS signature, which stands for the speed of the CPU in all other work.
     signature_cpu_s: float
+    # Whether a node runs the model on a thread.
+    is_threaded: bool = False
 
 
 class Workload(NamedTuple):
@@ -94,6 +96,8 @@ _NODE_COSTS_MS: Final = Traffic(
 )
 # A node's execution, with its hashing and cold caches, over the engine's on a busy machine.
 _NODE_FACTOR: Final = 1.25
+# What a task costs more if it runs on a thread, with cold scratch memory.
+_THREADED_TASK_COST_S: Final = 1.3e-3
 
 # The scheduler's pacing, and the work at which it ends a batch: (6 + 4 span) segments in 2.5 s.
 _PACED_BATCHES_PER_S: Final = 29
@@ -148,6 +152,7 @@ def estimate_sizing(costs: ModelCosts, workload: Workload, span: int) -> Sizing:
     execution_s = costs.batched_cpu_s + (costs.single_cpu_s - costs.batched_cpu_s) / batch_size
     volunteer_core_count = traffic.requests * workload.execution_count * _NODE_FACTOR * execution_s
     volunteer_core_count += slowdown * traffic.compute_cores(_NODE_COSTS_MS)
+    volunteer_core_count += slowdown * traffic.tasks * _THREADED_TASK_COST_S * costs.is_threaded
 
     committee_size = SEGMENT_COUNT // span * _KEPT_BYTES_PER_COMMITTEE
     kept_size = _KEPT_BYTES_PER_REQUEST + (_KEPT_BYTES_PER_BATCH + committee_size) / batch_size

@@ -42,9 +42,9 @@ def _format_span(sizing: Sizing, direct_core_count: float, workload: Workload) -
         f"  After the retention, the disk of a gateway or a signer grows by "
         f"{sizing.kept_bytes_per_s * _YEAR_S / 1e9:,.0f} GB a year."
     )
-    yield f"  The {workload.node_count:,} volunteers use {sizing.volunteer_core_count:,.1f} cores."
+    yield f"  The {workload.node_count:,} volunteers use {sizing.volunteer_core_count:,.2f} cores."
     verdict = "cheaper" if sizing.operator_core_count < direct_core_count else "not cheaper"
     yield (
-        f"  The operator uses {sizing.operator_core_count:,.1f} cores, so the network is {verdict} "
+        f"  The operator uses {sizing.operator_core_count:,.2f} cores, so the network is {verdict} "
         "than running the model directly."
     )
