@@ -86,6 +86,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 
 - [The integer engine](engine.md)
 - [The cost of a checker's task](node-cost.md)
+- [The order in which nodes share a machine's cores](core-queue.md)
 - [One segment in memory](segment-residency.md)
 - [Training the clause model](model.md)
 - [Pretrained transformers in integers](transformers.md)

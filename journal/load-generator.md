@@ -67,3 +67,10 @@ The two changes were not measured alone.
 
 The old figure mixed the generator's delay with the gateway's. A slow handshake is the gateway's
 latency, so the report now gives both, and only a wait of over 1 s invalidates a run.
+
+## Handshakes at saturation
+
+On 16 Zen 5 cores at 96,000 a minute, with connections for 2.2 s of that rate, the dishonest nodes' turn raised the latency beyond them. The frontends then took 2.1 ms per answer instead of 0.5,
+and the next phase certified 60%. The certificates use P-256, so the cost is the host's P-384 key exchange, and every cheaper one above is weaker or overrides that policy. A run near saturation needs connections for 5 s of its rate.
+
+One process offered 90,000 a minute at a lag p99 of 4 to 13 ms in most phases, also during such handshakes. A lag of 486 ms on Zen 4 machines did not recur here, except beside 37 profilers.
