@@ -161,7 +161,8 @@ def main():
         durations = measure_runtimes(runtimes, inputs, tokenizer, arguments.repeat_count)
         for name, values in durations.items():
             median = statistics.median(values)
-            ratio = median / statistics.median(durations["venire"])
+            # The host's load changes between passes, so a ratio compares those of one pass.
+            ratio = statistics.median(np.divide(values, durations["venire"]))
             times = f"{median:6.2f} CPU ms, worst {max(values):6.2f}"
             print(f"{mode:8}{name:34} {times}, {ratio:.2f} times")
 

@@ -82,13 +82,13 @@ class Sizing(NamedTuple):
 # journal/sizing.md has the runs to which they are fitted.
 _REFERENCE_SIGNATURE_S: Final = 174e-6
 _GATEWAY_COSTS_MS: Final = Traffic(
-    seconds=370, nodes=0.05, requests=0.85, batches=48, tasks=0.125, sent_megabytes=4.5
+    seconds=255, nodes=0.05, requests=0.85, batches=48, tasks=0.125, sent_megabytes=4.5
 )
 _SIGNER_COSTS_MS: Final = Traffic(
-    seconds=190, nodes=0.028, requests=0.1, batches=51, tasks=0.15, sent_megabytes=0
+    seconds=180, nodes=0.028, requests=0.1, batches=51, tasks=0.15, sent_megabytes=0
 )
 _LOG_COSTS_MS: Final = Traffic(
-    seconds=290, nodes=0.036, requests=0.03, batches=15, tasks=0, sent_megabytes=0
+    seconds=210, nodes=0.036, requests=0.03, batches=15, tasks=0, sent_megabytes=0
 )
 # Without the model's arithmetic.
 _NODE_COSTS_MS: Final = Traffic(
