@@ -102,3 +102,11 @@ The simulator admits in no time, and showed that only once a test paused A's que
 - A claim that shrinks is written at once. Otherwise 1 of 60 simulated bursts waited out its 3 s behind a hold that nobody needed, and got 3 of 15.
 
 The real test then passed 200 times of 200, at a load average of about 50, and so did 150 simulated bursts.
+
+## The refill of a full bucket
+
+A flood of 20 s with a limit of 120 got 157 or 158 tokens by the phase of the clock, of a possible 159, and its test had been lowered to 157. A record debited its tokens at its own time. The first ones are spent
+about 0.8 s before it, and a full bucket does not refill, so 1.6 tokens were lost.
+
+A record now states an earlier time for its debit: the latest of each submission's time less the tokens that its tenant had spent before it. That leaves every bucket at least as empty as the submissions did, in any order of the
+records. All of 8 phases then got 159, but their largest burst was 120.0 of 120, with no room for the gateways' different estimates of log time. With a margin of 300 ms they get 158 or 159, at a burst of 119.4 at most, and the test has its bound back.
