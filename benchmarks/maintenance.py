@@ -114,17 +114,19 @@ async def measure_backups(store, directory, payload_count):
         yield
         held_duration_s = time.monotonic() - start_s
 
-    held_duration_s = 0.0
-    for name in ("first", "second"):
+    held_duration_s, names = 0.0, ("first", "second", "rotating")
+    for name in names:
         start_s = time.monotonic()
-        report = await write_backup(directory / "store", directory / name, hold_snapshot)
+        report = await write_backup(
+            directory / "store", directory / name, hold_snapshot, checks_all=name != "rotating"
+        )
         click.echo(
             f"{name} backup: {time.monotonic() - start_s:.2f} s, {held_duration_s:.2f} s of them "
             f"without purges, {report.copied_size_bytes / 1e6:.1f} of "
             f"{report.size_bytes / 1e6:.1f} MB copied"
         )
         await add_payloads(store, range(payload_count, payload_count + 3000))
-    for name in ("first", "second"):
+    for name in names:
         shutil.rmtree(directory / name)
 
 
