@@ -18,7 +18,11 @@ The MANIFEST is then consistent without a WAL. A compaction can still delete a f
 - Hard links share damage. At first each backup read only as many linked bytes as it had copied, in turn, so one could succeed and not restore. No
   metadata shows a decayed block, and deleting an older backup changes every ctime. So each now hashes all linked files, on four threads. For
   ten million answers on two cores, from the page cache, that takes the second backup from 0.3 to 1.5 s, against 10.8 s for the first. It writes only what is new,
-  but its time grows with the history again. `--trust-earlier` keeps the old cost for a file system that checks itself.
+  but its time grows with the history again.
+- I then made a rotation the default again: the longest unread 256 MiB, four bytes more per copied byte, and everything after any damage. A second
+  backup took 0.6 s at a million answers and at ten million, against 0.8 and 3.2 s with the full check. A second reader showed that it exits
+  with 0 although the live store could have replaced a decayed file. Only reading a block shows its decay, so no design has both properties.
+  Parity files would repair a few files per group, and no more. The rotation is now `--rotate-checks`, and **the default misses "costs what is new"** in its reads.
 - rocksdict cannot verify one table file. `repair` on a directory of links does, without the GIL. It rejects ingested files, which name no family, so those are read by their key range.
 - The first version listed all files for every 64 that it verified, and did not end within ten minutes on a year's files.
 

@@ -18,7 +18,7 @@ rows were the only proof at an archive that an ID is bound.
 | A pruned ID | After its barrier, a read without a state asks the key set for bindings through the start's position. | Compact rows in the archive's store: 22 bytes more, so 44. |
 | Outcome rows | A sweep reads the pruned entries and deletes each key. It compacts the family if that was a quarter of it. | A compaction filter, which rocksdict lacks. |
 | When to delete | Once the offered checkpoint has the pruning policy, the key set is durable, and the usage is published. | At once. A peer that is behind could then neither fetch its next round, nor prove that it may skip it, for up to 27 minutes. |
-| The audit | From the checkpoint's pages that name no request, at the level of an anonymous export. | The key set in an export, for a full replay: 2.2 GB per 100 million IDs, and every auditor would hold every ID's key. An export that began earlier still has the full audit. |
+| The audit | An auditor gets the whole checkpoint, and each round's effects that depend on the key set. The replay takes from those only which unknown keys were bound before, and the set's hash. A key that it knows may not be bound again. | The key set in an export, for a full replay: 2.2 GB per 100 million IDs, and every auditor would hold every ID's key. Only the pages that name no request, as at first: no outcome was audited. |
 | The key set in backups | Always, copied before the store so that it is not ahead | Only for a pruned store: the command learns that only from the finished copy. |
 
 ## Who may skip rounds
@@ -44,7 +44,11 @@ would make all five replace their stores with slightly older ones at the same ti
 
 The remaining 16 MB are about 14,000 later rounds and RocksDB's logs, which do not grow with what is pruned. So a further pruned answer
 costs the key set's 22.7 bytes. The deletion took 156 s, mostly in the sweep of the outcome rows, which yields to an overloaded loop after each
-256 entries. Idle rounds are deleted by the same ranges; I did not measure an idle network separately.
+256 entries.
+
+Twelve generated idle hours, 108,000 rounds, took 75.9 MB, or 152 MB a day. After pruning, an archive kept 6.6 MB and a signer 4.3 MB, which
+included the 17,000 later rounds that the benchmark had appended (one run). That network had four epochs. Epoch records come from churn alone. They
+stay because a certificate needs them: 120 MB a day at the peak's churn are 2.8 bytes per answer.
 
 ## What failed
 
@@ -53,4 +57,5 @@ costs the key set's 22.7 bytes. The deletion took 156 s, mostly in the sweep of 
 - That page crashed a replica whose unstaged range held both the change and the checkpoint: the range's signatures were in another buffer.
 - The audit passed in a unit test and failed on real processes. A commit that is open at the checkpoint can be older than its 64 signatures.
 - The alert for a long backfill would have fired at every pruned archive.
+- A prune of recent requests answered 503 until their usage was published, and a test was made to retry. The archive now waits for that.
 - `policy prune` searched the rounds by time from round 1, so a second one would have failed.
