@@ -67,11 +67,41 @@ The backfill of 400,000 answers, 187 MB, took 3 to 6 s from peers on the same ma
 Those runs had no load. [The manual](../docs/checkpoints.md#figures) now has runs beside load. Not measured: a recovery over a real network. The generated
 IDs have positions below 600, so their set takes 19 bytes per key where real positions take 22.
 
-**The backfill misses its target** of half the disk's rate: 78 of 344 MB/s on a quiet Zen 5, and 30 of 830 on 8 Ice Lake cores beside a whole
-network. The receiving archive's process is the limit. In the second run it used 65% of a core, and two verifiers 28% each. On that one loop
-it installs the ranges in order, follows the live log, and moves each ingested payload into its file, which also writes every payload twice.
-The next step is to let the verifiers write the payload files, and to run the backfill's ledger in a process of its own. Deferring the move
-would only postpone it, and leave RocksDB with the number of files that [payload files](payload-files.md) removed.
+### The backfill's rate
+
+It first ran at 78 of 344 MB/s on a quiet Zen 5 with 2 million answers, and at 30 of 830 on 8 Ice Lake cores with 10 million. I timed each stage alone, with
+batches of 256, and then whole backfills beside 30,000 requests a minute. Each figure is one run, on a disk that other jobs shared.
+
+| Change | Its own gain, in CPU ms per MB on the receiver's loop | 4.8 GB, batches of 256 | 0.54 GB, batches of 20 |
+| --- | --- | --- | --- |
+| The verifiers write payload files, which the store adopts, instead of rows that it moves | 2.04 to 0.01, and half the payloads' writes | | |
+| The verifiers also check the entries of a range's first 64 rounds | 0.92 to 0.11 | | |
+| A peer's next fetch overlaps the verification, and transfers follow each other sooner | Not timed alone | 76 MB/s with all three | |
+| Instead of the latter, transfers of four parts, which travel while the loop installs | Not timed alone | 67 on a link of 125 | 42 and 47 on that link |
+| Ranges of 32 MiB and 4,096 rounds instead of 16 MiB and 2,048 | Half the syncs | 98, without a link | 44 and 45 on that link |
+
+I have no run of the old code at these sizes, so the first three changes have only their stage's gain. The disk wrote 342 to 1,948 MB/s in these runs: its
+blocks are allocated on first use.
+
+**It still misses half the disk's rate, and with small batches half a gigabit link's.** What stands in the way:
+
+| CPU ms per MB | Batches of 256 | Of 20 |
+| --- | --- | --- |
+| A verifier: outcome rows, entry hashes, decoding and files, none above a third | 13 | 21 to 28 |
+| The receiver's loop: installing a range | 2 to 3.2 | 4.4 to 5.3 |
+| The same: ingestion, in wall time. rocksdict holds the GIL through its syncs. | 2 to 4.7 | 3.3 to 5.4 |
+| RocksDB's compactions, mostly of the outcome rows | 4.7 | |
+| A sender's loop, without TLS | 1.7 | 2.8 to 3.9 |
+
+So three verifiers bound it at 230 and about 120 MB/s. The loop also decrypts the transfers and follows the live log, which in a profile took as much
+as installing. Half of this disk needs the backfill's ledger in a process of its own, ranges that are installed without a replay of the
+ticks and joins, and more verifiers. With batches of 20, neither the larger transfers nor the larger ranges changed the rate, and I did not
+establish whether the receiver's loop or the two senders, on the network's busy cores, were the limit.
+
+Two wrong guesses: I blamed the second write of each payload, which was a quarter of the loop's work. And I first wrote the adopted files' indexes through the
+WAL, which a test of damaged stores rejected, because the entries were then durable before their payloads.
+
+The restart of the gateway remains. Its connection to its archive carries the nodes' links and the adopted requests, and cannot be replaced.
 
 One of three runs with 100 million IDs had a p99 of 307 ms, against 189 to 209 with an empty store. The medians, 210 and 195 ms, are within 8%.
 I did not find the cause of that run. The runs were not alternated.
