@@ -211,6 +211,8 @@ One run each on 12 cores, with 1,200 nodes at span 6 under `mixed`, and the Pyth
 - **Rolling restart** at 30,000 a minute: all 13,985 requests were certified, with a p99 of 1.13 s. Each gateway was ready after 7 s, with 96% of the nodes.
 - **An 8 s stall of the signers** at 24,000 a minute, beside a second tenant and a slow log leader: every later request was certified. The p99 was under 1 s from 9 s after the stall, apart from one second at 1.01 s.
   At the best rate seen, the backlog needs 4 s. The first 5 s certified only 340 a second, while the clients' 3,300 waiting requests retried at all gateways, up to 7,700 times a second.
+  With [separate batches](shared-pool.md#separate-batches-for-a-large-backlog) and the earlier 429, a second run also took 9 s, and the other tenant's p50 was normal after 4 s. The target is about 7 s. Two or three cores
+  idled meanwhile, so the waits after 8,184 further 429s are the next suspect.
   On 8 cores that load alone saturates the machine, and it did not recover in 35 s.
 
 Two further options gained nothing in the simulator. Not counting on the members of reports that the eligible set's floor ignores left the p99 of `late-crash` at 1,722 ms.

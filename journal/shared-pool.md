@@ -127,6 +127,9 @@ The kept rule is 62 ms and 200 ms, which that table does not combine. The backlo
 | `heavy-and-short`, 400 nodes, in which the dishonest turn: the short clauses' p99; members asked | 788 ms; 44.6 | 230; 38.5 |
 | `long-texts`, 600 nodes: a minute; the short clauses' p99 | 15,800; 662 ms | 15,500; 400 |
 
+With the kept rules, `noisy-tenant` and `light-overload` passed once each on 8 cores. The other tenants' delays were 0.49 and 0.98 s, of the allowed 1.5.
+On fast simulated cores, the first seconds of `noisy-tenant` still have a p99 above 1.5 s for two of six seeds, with or without this change, so its test remains an expected failure.
+
 | Option that failed | Simulated result |
 | --- | --- |
 | Separate batches at every window, which would have deleted the pacing | `noisy-tenant`: the others' p99 rose from 1,432 to 2,151 ms, and the backlog's goodput fell to a third. |
