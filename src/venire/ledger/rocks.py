@@ -12,7 +12,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
-from itertools import groupby, pairwise
+from itertools import accumulate, groupby, pairwise
 from operator import itemgetter
 from pathlib import Path
 from typing import Any, Final, cast
@@ -47,7 +47,6 @@ from venire.ledger.store_errors import (
     IncompletePurgeError,
     StoreError,
 )
-from venire.runtime import split_chunks
 
 STORE_VERSION: Final = 3
 
@@ -77,7 +76,9 @@ _FAMILY_BOUNDS: Final = (
     *(bytes([prefix[0] + offset]) for prefix in sorted(_FAMILY_NAMES) for offset in (0, 1)),
     b"\xff",
 )
-_FILES_PER_VERIFICATION: Final = 16
+# A repair costs 40 ms besides its reads, so it takes this many bytes, or at most 256 files.
+_VERIFICATION_SIZE_BYTES: Final = 1024 * _MEBIBYTE
+_MIN_FILE_COST_BYTES: Final = _VERIFICATION_SIZE_BYTES // 256
 _COMPACTION_TIMEOUT_S: Final = 0.5
 # RocksDB reports a failed unlink only in this file.
 _INFO_LOG_NAME: Final = "LOG"
@@ -602,7 +603,13 @@ class RocksStore:
         """Yield each of these files of `list_file_sizes` once all its blocks have been read."""
         with self._errors:
             tables = {Path(file["name"]).name: file for file in self._database.live_files()}
-            for chunk in split_chunks(relative_paths, _FILES_PER_VERIFICATION):
+            offsets = accumulate(
+                max(tables[name]["size"] if name in tables else 0, _MIN_FILE_COST_BYTES)
+                for name in relative_paths
+            )
+            pairs = zip(offsets, relative_paths, strict=True)
+            for _, group in groupby(pairs, lambda pair: pair[0] // _VERIFICATION_SIZE_BYTES):
+                chunk = [name for _, name in group]
                 paths = [self._directory / name for name in chunk if name in tables]
                 for name in find_unverified_tables(paths):
                     start, stop = tables[name]["start_key"], tables[name]["end_key"] + b"\x00"
