@@ -45,7 +45,8 @@ is a threshold: with archives that shared one core with a busy process, and got 
 `tests/gateway/test_overloaded_archives.py` shows each by its counts.
 
 The last 0.3% was one batch that had gone to the store. A saturated archive's iterations take hundreds of milliseconds, and one slice of 0.5 ms in each answered five reads a second. A slice now
-lasts 15% of the previous iteration.
+lasts 15% of the previous iteration. With that, on 16 cores, archives of 0.15 cores certified 4,700 to 7,600 of 16,000 a second, and refused none. 0.1% still timed out, for a reason that I did not trace. After the load fell to 2,000
+a second, the backlog took 15 s to drain, and the slowest call of the next 5 s took 2.1 s.
 
 On 256 Zen 4 cores, commit 6618d9b certified 93.7% of 1,100,000 a minute, and then 81.6% of 1,500,000, against 2.3% before. Its goodput of 810,000 and 919,000 was the nodes' capacity, and nothing was refused or timed out.
 
@@ -61,6 +62,14 @@ On 256 Zen 4 cores, commit 6618d9b certified 93.7% of 1,100,000 a minute, and th
 
 **What stands in the way.** The write of the outcome rows holds the GIL for 2.7 µs per row, and is 9 to 13% of the loop. In a test, a write of 200,000 rows on another thread stopped the loop for all of its 270 ms,
 so moving it needs another process, and then a second place for the rows that are not yet written. The rest is flat, and mostly per round. 1,500,000 a minute has not been measured: no pool so far had the nodes for it.
+
+## Lookups
+
+`benchmarks.archive lookups` on 8 cores answered 21% and then 0% of 5,000 a second, while a gateway's main loop was mostly idle. I attribute that to the generator: each of its timeouts closed a connection, so that handshakes took the cores. It now opens its
+connections first and keeps them. On 16 Zen 5 cores with 40 nodes, 94% were then answered from a cold cache, and 100% in the next phase. The machine had 1 to 2 idle cores.
+
+An archive's loop used 0.65 to 0.71 cores. Alone, a miss costs it 360 to 480 µs, and 43% of the first 10,000 lookups miss, against 25% of the fourth. So a cold cache and the machine stand in the way, and not
+the gateway's share, for which `late_read_slices.patch` was meant. It stays untested.
 
 ## Remaining limits
 
