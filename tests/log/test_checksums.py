@@ -114,6 +114,7 @@ async def test_signer_does_not_need_its_last_applied_record_again():
     signer = SimpleNamespace(
         log=SimpleNamespace(subscribe=subscribe),
         ledger=SimpleNamespace(position=7),
+        _records=[],
         _get_subscription_position=lambda: Signer._get_subscription_position(signer),
         _handle_records=batches.put,
     )
