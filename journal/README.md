@@ -42,6 +42,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [Activation caches](caches.md)
 - [Gateway egress](gateway-egress.md)
 - [Distant volunteers](wide-area.md)
+- [The new scheduler at a distance](three-sites.md)
 - [The cost of node connections](connections.md)
 
 ## Ledger, log and storage
@@ -52,6 +53,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [Checkpoints](checkpoints.md)
 - [Pruning whole rounds](pruning.md)
 - [The operator's CPU time under rules version 4](operator-cost.md)
+- [Standby signers, and the idle network](standby-signers.md)
 - [Payloads leave RocksDB](payload-files.md)
 - [Backups, audits, exports and erasure that cost what is new](incremental-history.md)
 - [Repeated work in the replicas and the log](ledger-loop.md)
@@ -73,6 +75,7 @@ and [the manual](../README.md#documentation) of today's code. [bugs/](bugs/) has
 - [The CPU time of a gateway's data path](relay-cost.md)
 - [One message and one state for a group of texts](request-groups.md)
 - [A cheap 429](early-rejection.md)
+- [A bulk overload at late archives](bulk-overload.md)
 - [Frontend processes](frontends.md)
 - [Another HTTP server for the frontends](http-servers.md)
 - [Light gateways](light-gateways.md)

@@ -43,3 +43,16 @@ while idle, so more test processes cannot help on two cores. Tuning the garbage 
 its share of the simulated tests from 14% to 9%. Between rounds 2 and 3 the median on unloaded
 machines went from about 640 s to 610 s, which is small beside the differences between machines
 (281 to 1,054 s in round 2).
+
+## The bug reproductions of earlier releases, before 0.5.0
+
+All 140 scripts for bugs of 0.2.0 and 0.3.0, except the load and scale ones, ran at 70fd7a0, at a low priority on shared cores. None showed its bug. In `bulk_no_failover_after_backoff`, the script's restart of a gateway failed once, for a cause that was not recorded, and it passed at 1d64026.
+The set-up of four no longer applied at 718f967 and still does not:
+`slow_clock_refuses_early`, `retention_erases_new_request`, `cache_pauses_limited_nodes` and `moving_log_starts_empty_log`. These needed an adapted set-up, and kept their checks:
+
+| Scripts | Adaptation |
+| --- | --- |
+| Those that delete by path or import moved modules | `?request_id=`, and the new module names |
+| Four that play a node | Tasks arrive as `Task`. `old_link_version_excludes_honest_caches` states version 4, since a gateway now rejects its trigger, version 2. |
+| `rate_record_stops_gateways` | The NaN is in a record of the new rate limiter. |
+| `waiting_reads_crash_gateway` | A backlog no longer keeps an interactive request pending, so the nodes are paused instead. |
