@@ -33,7 +33,7 @@ a failure would cost a timeout. The first did not show in a measurement, and the
 | Draw p50, p99, ms | 14.2, 32.1 | 15.1, 31.4 |
 | Settlement p50, p99, ms | 21.2, 41.2 | 21.2, 36.8 |
 
-That is 1.15 ms per answer. A standby signer uses the archive's path: it verifies a round's signature, applies the signed verdicts, and halts if its header differs. It signs no round that it
+That is 1.15 ms per answer. A later run with the final rule took 2.94 cores, with a draw's p99 of 71 ms. A standby signer uses the archive's path: it verifies a round's signature, applies the signed verdicts, and halts if its header differs. It signs no round that it
 has not validated, except one that already has its signature, so each signature still rests on three validations.
 
 | Question | Option | Verdict |
@@ -55,7 +55,16 @@ In the simulator, with two primaries crashed, paused, cut off from the log, or s
 | Idle signers read their clocks together every 400 ms and poll each other only for a signature. A gateway checks its health and its timer half as often. | 0.575 | 0.547 |
 | Also no spurious failovers, and no NumPy calls for an empty report | 0.620 | 0.549 |
 
-Those changes were measured only in these groups. Pings now leave in groups of 32 or every 300 ms, and the relays of 512 nodes fell from 0.053 to 0.023 cores between two runs.
+| `benchmarks/idle.py` with 512 nodes on 8 cores | 0.4.0 | Now |
+| --- | --- | --- |
+| Side by side: idle cores | 0.91, 0.94 | 0.60, 0.62 |
+| A lone request's p50, ms | 69.9, 66.4 | 69.7, 66.7 |
+| Alternated, while the machine was much slower: idle cores | 1.46 | 0.95, 0.93 |
+| A lone request's p50, ms | 150 | 144, 121 |
+
+So an idle network takes two thirds of 0.4.0's time, which is at the aim and not safely below it. On two cores, three windows of one run gave 0.51 to 0.54.
+
+The changes of the first table were measured only in these groups. Pings now leave in groups of 32 or every 300 ms, and the relays of 512 nodes fell from 0.053 to 0.023 cores between two runs.
 
 **Aligning the readings worked at the third attempt.** Steps of 300 ms had halved the rate of heartbeats. A step of exactly the heartbeat's 400 ms cuts a round each time. Pending requests keep the spread readings, so their refusals are
 as early as before, except that the first reading after an idle period can be 100 ms later. I expected 0.06 cores from it alone, and the whole group gave 0.03.
