@@ -25,6 +25,7 @@ The MANIFEST is then consistent without a WAL. A compaction can still delete a f
   Parity files would repair a few files per group, and no more. The rotation is now `--rotate-checks`, and **the default misses "costs what is new"** in its reads.
 - rocksdict cannot verify one table file. `repair` on a directory of links does, without the GIL. It rejects ingested files, which name no family, so those are read by their key range.
 - The first version listed all files for every 64 that it verified, and did not end within ten minutes on a year's files.
+- A repair has a fixed cost of 40 ms. In groups of 16, small table files took 3.3 ms each, and in groups of 256, 0.8 ms. A group now has 256 files or 1 GiB.
 
 What still grows is one link per file: 30 to 51 s at a year.
 
