@@ -159,3 +159,22 @@ One run of b721bb1 with 400,000 clauses, not a million, under the standard fault
 | The client's memory | 356 MB |
 | 6,000 interactive requests a minute beside it | All certified; p50 522 and **p99 1,125 ms**, against an aim of 500 |
 | Billing; outputs | Each request once; all 400,000 recomputed and right |
+
+## Where a deal's share goes
+
+One run of d7f0f71, with 2.5 million clauses on 12 nodes and 32 cores with only AVX2:
+
+| | |
+| --- | --- |
+| The job, with both kills | 624 s, or **76%** of the probe's 315,960 a minute, in 322 MB and 466 bytes an answer |
+| The two starts | 8.5 and 8.2 s, or 2.7% of the job |
+| 6,000 interactive requests a minute, for the first 475 s | All certified; p50 361 and **p99 552 ms**. 15 of the 32 cores were idle meanwhile |
+| Billing; verification | Each request once; 28.5 s. The run's time limit ended the recomputation |
+
+We had suspected the client's starts and its window. A run of 200,000 on 8 Zen 5 cores showed the cause instead. The job certified 1,750 to 2,100 a second while the 100 interactive requests a second lasted, and 3,400 once they had ended, against the probe's 3,120.
+The starts took 6 of its 93 s. The interactive requests shared the backlog's batches, which shrank to 126 requests and still took 311 ms, so their p99 was 1,035 ms. [The scheduler](shared-pool.md) now gives them batches of their own.
+
+That run also showed a flaw of the benchmark: the interactive load ended before a slow job did, which flattered the share. It now lasts as long as a job at 75%, and its percentiles cover only the job. The benchmark prints the share and the p99 of each twentieth of the job.
+Its recomputation no longer repeats the verification, and runs in batches.
+
+Skipping the second reading of the input would save about 3% of a job, so it was not built.

@@ -144,3 +144,19 @@ against 69 for the clauses. It now takes quantiles. The last column also has les
 | XLM-R-base | 1.31, 1.32 | 1.30, 1.38 | 1.38, 1.35 |
 
 So the aim of 1.3 is met by a few percent, which is less than the noise: one of RoBERTa's two runs misses it. The loop of the products has 77% of XLM-R's samples, and runs within a tenth of the dot product rate.
+
+## After the second round
+
+The ratios to the faster other runtime in every run after [the second round of changes](encoder-steps.md#a-second-round), alone and batched. The first column lacks the prefetching and has stacks of 384 tokens.
+
+| Model | One process | Eight processes on 8 cores | Two processes | Two processes, with slower cores |
+| --- | --- | --- | --- | --- |
+| MiniLM-L6 | 1.78, 1.62 | 1.91, 1.63 | | |
+| MPNet-base | 1.59, **1.25** | 1.62, **1.29**; 1.52, 1.40 | 1.54, 1.43 | 1.56, 1.38 |
+| BERT-base | 1.50, **1.23** | 1.69, **1.20**; 1.59, 1.30 | 1.35, **1.24** | 1.44, 1.40 |
+| RoBERTa-base | 1.42, 1.32 | 1.55, 1.34; 1.50, 1.32 | 1.46, 1.36; 1.50, **1.25** | 1.56, 1.39 |
+| XLM-R-base | 1.54, 1.39 | 1.48, 1.31 | | 1.62, 1.41 |
+
+The last column is the median of each pass's ratio, and the others are ratios of medians, which the host's changing load disturbs more: the worst pass was up to 58% slower.
+
+The aim of 1.3 is met for one text, and in batches only on average. When a core is fast, presumably because its other thread is idle, OpenVINO takes 1.5 times the dot products and our engine 1.2 times. A ratio of 1.3 would then need 1.14 times, of which the products' loop alone takes about 1.1.

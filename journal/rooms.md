@@ -94,3 +94,10 @@ With redaction they came after 3.0 and 3.8 s. Three faults showed:
 - Without a terminal, the first line of progress came 5 s after the start-up, and so always too late.
 - `hf_hub_download` contacted the hub even for a cached file of a fixed commit, and each worker logged that request.
 - One of the 510 failed with redaction, because its random part of a contract had a party's name only in capitals. That is the [stated rule](redaction.md#version-3), but it ended the benchmark.
+
+## Short contracts
+
+On 2 Zen 5 cores that also ran the network, 500 contracts with a median of 3,300 characters and 10,754 clauses took 233 s with redaction, in 443 MB. The first checkpoint came after 2.6 s, and the first progress after 3.7 s.
+The repetition took 4.4 s, because it read the 5 files again that redaction had rejected. The first review on a machine converts the recognizer, which delayed its first checkpoint to 14.5 s.
+
+The client spent 0.44 CPU s a contract, of which starting the isolated reader takes 0.1 to 0.2 s, and the network about two thirds as much. So 5,000 would have taken 40 minutes on those cores, and were not run there.

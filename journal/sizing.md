@@ -55,3 +55,25 @@ but on the runs that were fitted. Two runs on 8 cores were discarded, because ot
 
 `venire bench --nodes 4000 --rate 30000 --span 6 --segment-ms 3.5 --strategy withhold --duration 30 --warm-up 15`, with CUAD's clauses, on 16 Zen 5 cores beside a test suite. In one run, this **emulated** pool certified everything at a p99 of 2.2 s,
 and the operator spent **14.0 CPU ms** per answer, against 18 to 21 for running BERT-base in batches. Signers took 5.6 of them, in 48 batches a second of 10 requests each. The outputs are the shipped model's, so the cost of 768 numbers per reply is missing.
+
+## Timing with all cores busy
+
+The command's own timing varied most, so it now runs in one process per core for 3 s, and the volunteers' factor fell from 1.6 to 1.25. On 256 Zen 4 cores, a node's execution took 1.12 times the engine's.
+Each estimate below was recorded before its run, for the nominal rate, and is followed by the measurement. Each ran once. All but the last ran on Zen 5 with `--strategy withhold`, for 25 to 40 s.
+
+| Run; nominal and offered rate a minute | Operator's cores | Volunteers' cores |
+| --- | --- | --- |
+| MiniLM, 400 nodes on 8 quiet cores; 700, 658 | 2.2; 2.13 | 2.1; 2.57 |
+| BERT-base, 200 nodes on 8 quiet cores; 120, 108 | 1.1; 0.92 | 1.9; 1.71 |
+| MiniLM, 100 nodes on 2 shared cores; 90, 102 | 0.8; 0.77 | 0.2; 0.27 |
+| *An encoder's task then got 1.3 ms more, from these three* | | |
+| MiniLM with windows at span 2, 300 nodes on 8 quiet cores; 400, 348 | 1.72; 1.51 | 2.34; 2.00 |
+| MiniLM with windows, 150 nodes on 2 shared cores, which failed 9%; 180, 178 | 1.02; 0.91 | 0.56; 0.69 |
+| RoBERTa-base, 60 nodes on 2 shared cores; 40, 45 | **0.90; 0.64** | 0.35; 0.35 |
+| *The idle cost then fell from 850 to 645 ms a second, because the idle processes had become cheaper* | | |
+| MPNet, 80 nodes on 2 shared cores; 40, 40 | 0.65; 0.67 | 0.40; 0.36 |
+| MiniLM at span 3, 120 nodes on 2 shared cores; 80, 96 | 0.69; 0.79 | 0.29; 0.40 |
+| MiniLM with windows, 60 nodes on 2 shared cores; 120, 137 | **0.63; 0.98** | **0.19; 0.30** |
+| MiniLM, 4,000 nodes on 256 Zen 4 cores, at b4295e95, before the idle cost fell; 31,000 | 6.80; 6.55 | 137; 157 |
+
+The three runs on quiet cores, and that on 256, are within 20%. Two of the six on shared cores miss 30%, in opposite directions. Most of their operator's time is idle wakeups, which the estimate scales by the speed of a signature, and the neighbors changed that speed between the estimate and the run.
