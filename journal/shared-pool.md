@@ -146,4 +146,4 @@ On fast simulated cores, the first seconds of `noisy-tenant` still have a p99 ab
 - **429 within 200 ms, from the start.** See [the start of an overload](early-rejection.md#the-start-of-an-overload).
 - **A burst's own tenant.** Its requests that arrive during the burst cannot be told from it, and are over 1% in `bursts`.
 - **A step to 90%** has a simulated p99 of 1.1 to 1.2 s. The window is open within 0.3 s, so that is the queueing of cores that are 90% busy.
-- **The executor has more rules than before.** It has 78 named constants and about 230 attributes, where 718f967 had 44 and 171.
+- **The executor has more rules than before.** It has 80 named constants and 227 attributes, where 718f967 had 44 and 171.
