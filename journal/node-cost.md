@@ -316,3 +316,10 @@ Texts of 60 kB cost twice as much as single requests as in bulk, because a batch
 | The same flood alone: texts a minute; tasks per committee | 19,839; 40.9 | | 19,068; **61.1** |
 
 The limit stays. A larger one lets a flood delay other tenants, and on a large pool its longer transfers cause skips that cost as much as it saves.
+
+### What stands in the way
+
+On 16 Zen 5 cores with 2,000 nodes and two gateways, 92,000 a minute had a p99 of 537 and 778 ms in two phases of 8 s after the dishonest nodes had turned, at 9.0 and 9.4 CPU ms per answer. The limit was 279,000.
+One run of 100,000 a minute for 50 s at abdedb71 **certified only 67%**. Its host took 2.6 of the cores, and the engine needed 19.6 µs per segment instead of 14.3, so the limit was 197,000. Both reached a third of their limit.
+
+Of those 9.0 ms, the layer kernel is about 3.5 and the operator 2.8. The rest of a node's time has no part above 5% except the interpreter, and [the order of the nodes](core-queue.md) gains nothing.
