@@ -200,7 +200,7 @@ def check_erasures(key, events, candidates, acknowledged_time, record, report):
     end_times += [
         row["end"]
         for row in commands
-        if not row["error"] and acknowledged_time < row["start"] - row["age_s"] - bool(row["age_s"])
+        if not row["error"] and acknowledged_time < row["cutoff_time"]
     ]
     # The start and end of each erasure that covers the submissions received before it.
     voids = [(event["start"], event["time"]) for event in deletions if event["state"] == 404]
@@ -429,6 +429,12 @@ def check_history(record, local_outputs):
     record["certified_seconds"] = {
         int(reply["time"]) for reply in record["replies"].values() if reply["output"]
     }
+    round_times = [reply["time"] for reply in record["replies"].values()]
+    for row in record["erasures"]:
+        row["cutoff_time"] = row["start"]
+        if row["age_s"]:  # `prune` counts from the latest round, which is old during an outage.
+            latest_time = max((time for time in round_times if time < row["start"]), default=0)
+            row["cutoff_time"] = latest_time - row["age_s"] - 1
     summary, bound_counts, tombstone_counts = record["summary"], Counter(), Counter()
     for key, events in list_events(record, report).items():
         is_bound, may_be_tombstone = check_request(key, events, record, local_outputs, report)
