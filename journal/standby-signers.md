@@ -78,6 +78,17 @@ blst multiplies by a scalar of 255 bits in 74 µs, and by one of 128 bits in 96,
 
 A signer's ledger takes 7.2 µs per request with batches of 256, or 0.18 cores at 1,500,000 a minute. Item hashes are the largest part, and 6% of a signer's samples on 256 cores. A standby signer skips them. I found nothing else above 5%, and changed nothing.
 
+## The whole network
+
+**Both aims per answer are missed, and span 6 shows no gain.** `venire bench --nodes 1000 --strategy withhold --duration 10`, alternated, one run each. The machine was much slower than in the first table, and span 1 saturated its 16 cores.
+With delays like these the primaries are probably often late, so that nobody stands by; I did not count that. A quiet machine is unmeasured.
+
+| | Span 1: 0.4.0 | Now | Span 6: 0.4.0 | Now |
+| --- | --- | --- | --- | --- |
+| The operator's CPU ms per answer | 11.1 | 9.7 | 11.6 | 11.8 |
+| Batches a second | 15.7 | 13.2 | 26.0 | 25.7 |
+| p99, ms | 4,233 | 1,056 | 433 | 540 |
+
 ## What stands in the way
 
 The batch rate. About four fifths of the cost is per batch, each of three gateways starts one every 107 ms, and that wait is half of the p99, which has no slack against 200 ms.
