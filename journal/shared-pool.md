@@ -127,6 +127,9 @@ The kept rule is 62 ms and 200 ms, which that table does not combine. The backlo
 | `heavy-and-short`, 400 nodes, in which the dishonest turn: the short clauses' p99; members asked | 788 ms; 44.6 | 230; 38.5 |
 | `long-texts`, 600 nodes: a minute; the short clauses' p99 | 15,800; 662 ms | 15,500; 400 |
 
+**On 8 cores the kept rules are poor.** One run at 67689abb kept 90%, 44% and 35% of the backlog's 2,304 a second beside 1, 10 and 100 interactive requests a second, at a p50 of 428 ms for the last.
+The separate batches' target is probably out of reach there, so that they hold the window at its threshold, where the overhead is highest. That was not traced.
+
 With the kept rules, `noisy-tenant` and `light-overload` passed once each on 8 cores. The other tenants' delays were 0.49 and 0.98 s, of the allowed 1.5.
 On fast simulated cores, the first seconds of `noisy-tenant` still have a p99 above 1.5 s for two of six seeds, with or without this change, so its test remains an expected failure.
 
