@@ -48,7 +48,7 @@ class Window:
 
         Small batches leave the size untested, so the latest one must have been large too.
         """
-        return min(self.size_ms, 2 * self._latest_cost_ms) >= FULL_BATCH_COST_MS / 2
+        return min(self.size_ms, 2 * self._latest_cost_ms) >= 2 * FULL_BATCH_COST_MS
 
     def limit_size(self, *, excess_ms: float, duration_ms: float) -> None:
         """Bound the size by a separate batch that ends. About three do so per round trip."""
