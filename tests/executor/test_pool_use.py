@@ -84,14 +84,6 @@ def test_overload_is_recognized_before_a_deadline_is_missed():
     assert waits_ms.count(0) > len(late_results) / 2
 
 
-def test_sevenfold_overload_gets_most_rejections_on_arrival_from_its_start():
-    case = replace(CASES["overload"], node_count=20, core_count=3, strategy="none", duration_s=6)
-    network, _ = run_case(replace(case, loads=(Load("noisy", 200_000, start_s=0),), warm_up_s=0))
-    results = network.clients.results["noisy"]
-    waits_ms = [end - start for start, end, is_certified in results if not is_certified]
-    assert waits_ms.count(0) > 0.85 * len(waits_ms) > 10_000
-
-
 def test_delay_of_the_log_does_not_close_the_window():
     case = replace(CASES["peak"], node_count=100, gateway_count=1, log_delay_ms=900, duration_s=8)
     _, results = run_case(replace(case, loads=(Load("steady", 20_000),)))

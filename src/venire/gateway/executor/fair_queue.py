@@ -50,18 +50,13 @@ class Flow:
         self.batch_share += sign * request.batch_share
 
 
-class _Overload(NamedTuple):
-    timeout_ms: float = 0.0  # The longest that the flow has missed, or would miss.
-    wait_share: float = 1 / 2  # Of its timeout, after which a queued request is shed.
-    end_time_ms: float = 0.0
-
-
 class FairQueue:
     """Tenants share equally, and so do the flows of one tenant's interactive or bulk requests."""
 
     def __init__(self) -> None:
         self.flows: dict[FlowKey, Flow] = {}  # None is empty.
-        self._overloads: dict[FlowKey, _Overload] = {}  # By flow, not demoted.
+        # By flow, not demoted: the longest timeout that it has missed, and when its overload ends.
+        self._overloads: dict[FlowKey, tuple[float, float]] = {}
         # The weighted cost up to which each flow is served, and at which a new one starts. A flow
         # keeps its time while it is ahead, so that it gains nothing by running empty.
         self._virtual_times_ms: dict[FlowKey, float] = {}
@@ -69,7 +64,7 @@ class FairQueue:
 
     def get_missed_timeout_ms(self, key: FlowKey) -> float:
         """Return 0 unless the flow is overloaded."""
-        return self._overloads.get(key, _Overload()).timeout_ms
+        return self._overloads.get(key, (0.0,))[0]
 
     def measure_backlog_wait_ms(self, key: FlowKey, now_ms: float) -> float:
         """Return how long the next request of the flow's backlog has waited. It must have one."""
@@ -77,8 +72,7 @@ class FairQueue:
 
     def extend_overload(self, key: FlowKey, timeout_ms: float, now_ms: float) -> None:
         """Start an overload with `timeout_ms`, unless the flow has one."""
-        overload = self._overloads.get(key, _Overload(timeout_ms))
-        self._overloads[key] = overload._replace(end_time_ms=now_ms + MIN_TTL_MS)
+        self._overloads[key] = self.get_missed_timeout_ms(key) or timeout_ms, now_ms + MIN_TTL_MS
 
     def list_excess_requests(
         self, *, duration_ms: float, log_time_ms: float, now_ms: float
@@ -92,20 +86,17 @@ class FairQueue:
         excess: list[Request] = []
         for flow_key, flow in self.flows.items():
             key = flow_key._replace(is_demoted=False)
-            missed_timeout_ms, wait_share, _ = self._overloads.get(key, _Overload())
+            missed_timeout_ms, _ = self._overloads.get(key, (0.0, 0.0))
             for deadline_ms, _, _, request in flow.entries:
                 waited_ms = now_ms - request.arrival_time_ms
                 timeout_ms = waited_ms + deadline_ms - log_time_ms
                 if waited_ms > max(UNBOUND_TIME_SHARE * timeout_ms - duration_ms, timeout_ms / 2):
                     missed_timeout_ms = max(missed_timeout_ms, timeout_ms)
-                    wait_share = 1 / MAX_SLOWDOWN
-                elif timeout_ms > 2 * missed_timeout_ms or waited_ms < timeout_ms * wait_share:
+                elif timeout_ms > 2 * missed_timeout_ms or waited_ms < timeout_ms / MAX_SLOWDOWN:
                     break
-                self._overloads[key] = _Overload(missed_timeout_ms, wait_share, now_ms + MIN_TTL_MS)
+                self._overloads[key] = missed_timeout_ms, now_ms + MIN_TTL_MS
                 excess += [request] * (deadline_ms != flow.served_deadline_ms)
-        self._overloads = {
-            key: item for key, item in self._overloads.items() if item.end_time_ms > now_ms
-        }
+        self._overloads = {key: item for key, item in self._overloads.items() if item[1] > now_ms}
         return excess
 
     def push_request(self, request: Request) -> None:

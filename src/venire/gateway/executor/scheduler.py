@@ -79,7 +79,7 @@ class Scheduler:
         self._last_request_count = 0
         # Of the latest batch, by model ID and `BatchPlan.is_separate`.
         self._start_times_ms: dict[tuple[bytes, bool], float] = {}
-        self._time_ms = 0.0  # Of the latest admission or search for excess requests.
+        self._arrival_time_ms = 0.0  # Of the latest request.
 
     def set_epoch(self, epoch: Epoch) -> None:
         """Drop the requests of retired models, which the ledger refuses at their deadlines."""
@@ -121,8 +121,8 @@ class Scheduler:
         """A request that is bound on arrival cannot be shed later, so it needs a short backlog.
 
         For one that could be shed, the flow is overloaded once it has missed a similar timeout, or
-        once its standing queue would take a third of `timeout_ms` longer to finish than to
-        arrive. It then admits only a short queue. No stall of a sustainable load meets that rule.
+        once its standing queue holds 1.5 times what a loaded window can finish in `timeout_ms`. The
+        queue is then kept so short that `list_excess_requests` finds nothing in it.
         """
         tenant_size_bytes = self._tenant_sizes_bytes[key.tenant_id, key.is_bulk]
         if tenant_size_bytes + self._size_bytes >= _MAX_SIZE_BYTES:
@@ -131,19 +131,15 @@ class Scheduler:
             return self.has_long_backlog(key, timeout_ms)
         if key.is_bulk or not (backlog_ms := self._get_backlog_ms(key)):
             return False
-        window, now_ms = self.window, self._time_ms
-        max_wait_ms = timeout_ms / MAX_SLOWDOWN**2
+        capacity_ms, now_ms = self.window.estimate_capacity_ms(timeout_ms), self._arrival_time_ms
         if timeout_ms <= 2 * self.queue.get_missed_timeout_ms(key):
-            is_full = backlog_ms > window.estimate_capacity_ms(max_wait_ms)
+            is_full = backlog_ms > capacity_ms / MAX_SLOWDOWN**2
         else:
-            waited_ms = self.queue.measure_backlog_wait_ms(key, now_ms)
-            # A fault closes the window for a moment, which says nothing about the next seconds.
-            rate = max(window.estimate_capacity_ms(1), window.mean_rate)
-            is_tested = (self.plans and self._measure_lateness_ms(self.plans[0], now_ms) > 0) or (
-                self.delays.load > 1 / 2 and waited_ms > timeout_ms / MAX_SLOWDOWN
+            is_full = (
+                backlog_ms > 1.5 * capacity_ms
+                and self.delays.load > 1 / 2
+                and self.queue.measure_backlog_wait_ms(key, now_ms) > timeout_ms / MAX_SLOWDOWN
             )
-            is_long = backlog_ms > rate * (timeout_ms / 3 + waited_ms)
-            is_full = is_tested and is_long and waited_ms > max_wait_ms
         if is_full:
             self.queue.extend_overload(key, timeout_ms, now_ms)
         return is_full
@@ -165,7 +161,7 @@ class Scheduler:
         """Queue `request` in place of any other with its key."""
         self.remove_requests([request.key])
         if manifest := self._epoch.manifests.get(request.model_id):
-            request.arrival_time_ms = self._time_ms = now_ms
+            request.arrival_time_ms = self._arrival_time_ms = now_ms
             request.is_active, request.is_demoted = True, False
             slowdown = self._loads.get_pool_slowdown(request.model_id)
             request.set_cost(manifest, slowdown, self._epoch.policy.rules_version)
@@ -189,7 +185,6 @@ class Scheduler:
 
     def list_excess_requests(self, *, log_time_ms: float, now_ms: float) -> list[Request]:
         """Return the queued requests to shed."""
-        self._time_ms = now_ms
         return self.queue.list_excess_requests(
             duration_ms=self.duration.median_ms, log_time_ms=log_time_ms, now_ms=now_ms
         )

@@ -8,7 +8,7 @@ import math
 from typing import Final
 
 from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS
-from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
+from venire.protocol.limits import SEGMENT_COUNT
 
 # How long a batch may queue in all its stages: half of the 1 s that defines a sustained rate.
 TARGET_DELAY_MS: Final = 500.0
@@ -30,7 +30,6 @@ class Window:
         self.initial_size_ms = TASK_OVERHEAD_MS * (1 + 2 * PIPELINE_DEPTH / gateway_count)
         self.size_ms = self.initial_size_ms
         self.running_cost_ms = 0.0
-        self.mean_rate = 0.0  # The cost that has finished per millisecond.
         self._target_duration_ms = TARGET_DELAY_MS  # Of the latest batch.
         self._max_size_ms = math.inf  # What the latest separate batch allows.
         self._finish_time_ms = self._latest_cost_ms = 0.0
@@ -84,8 +83,6 @@ class Window:
         factor = 2 if has_backlog else max(busy_share, 1 / self.gateway_count)
         max_tested_ms = start_size_ms if excess_ms > 0 else max(start_size_ms, cost_ms)
         tested_ms = min(factor * peak_cost_ms, max_tested_ms)
-        self.mean_rate *= math.exp((self._finish_time_ms - now_ms) / DEFAULT_DEADLINE_MS)
-        self.mean_rate += cost_ms / DEFAULT_DEADLINE_MS
         self._finish_time_ms, self._target_duration_ms = now_ms, max(duration_ms - excess_ms, 1)
         # The workers' arithmetic is most of a heavy batch's duration, and occupies only 12 nodes.
         scaled_ms = max(duration_ms - SEGMENT_COUNT * cost_ms, _MIN_DURATION_MS)
