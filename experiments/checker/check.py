@@ -344,7 +344,6 @@ def check_request(key, events, record, local_outputs, report):
             event["phase"] == "final"
             and acknowledged_time < math.inf
             and state not in (*OUTCOMES, 410)
-            and (state != 429 or event is events[-1])
         ):
             report("B3 C3", f"the final state of an acknowledged request is {state}", label)
     if select("refused") and first_candidates:

@@ -105,7 +105,10 @@ class Recorder:
         timeout_s=100,
         phase="load",
     ):
-        """`kind` is post, bulk, get or delete. A call that exceeds `timeout_s` disconnects."""
+        """`kind` is post, bulk, get or delete. A call that exceeds `timeout_s` disconnects.
+
+        The phase `retry` is recorded as `final` if the response is definite.
+        """
         headers = {"Authorization": f"Bearer {self.api_keys[tenant]}"}
         if is_async:
             headers["Prefer"] = "respond-async"
@@ -168,6 +171,8 @@ class Recorder:
         except (TimeoutError, aiohttp.ClientError, OSError) as error:
             row["error"] = type(error).__name__
         row["end"] = time.time()
+        if phase == "retry" and row["is_complete"] and row["http"] not in (429, 503):
+            row["phase"] = "final"
         self.write_row("calls", row)
         return row
 

@@ -23,10 +23,13 @@ from venire.model.weights import load_model
 from venire.protocol.api import parse_tenant_id
 from venire.tenancy.tenants import Tenant, generate_api_key
 
+# A final read is repeated for this long while it gets 429, 503 or no response.
+READ_TIMEOUT_S = 120
+
 
 async def fetch_json(recorder, gateway, path, api_key=None):
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
-    for _ in range(60):
+    for _ in range(240):
         with suppress(aiohttp.ClientError):
             async with recorder.session.get(
                 recorder.urls[gateway] + path, headers=headers
@@ -87,18 +90,19 @@ async def read_final_states(recorder, gateways):
             if len(reads) % 10_000 == 0:
                 print_progress(f"{len(reads)} reads remain")
             (tenant, request_id), gateway = reads.pop()
-            for _ in range(20):
-                items = [{"request_id": request_id}]
+            items, end_time_s = [{"request_id": request_id}], time.monotonic() + READ_TIMEOUT_S
+            while True:
+                phase = "retry" if time.monotonic() < end_time_s else "final"
                 row = await recorder.send_call(
-                    "get", tenant, gateway, items, wait_ms=50_000, phase="final"
+                    "get", tenant, gateway, items, wait_ms=50_000, phase=phase
                 )
-                if row["http"] not in (None, 429, 503):
+                if row["phase"] == "final":
                     break
                 gateway = random.choice(gateways)
-                await asyncio.sleep(0.2)
+                await asyncio.sleep(random.uniform(0.1, 1))
 
     print_progress(f"{len(reads)} reads remain")
-    await asyncio.gather(*(read_keys() for _ in range(20 * min(len(gateways), 12))))
+    await asyncio.gather(*(read_keys() for _ in range(100)))
 
 
 async def cycle_keys(cluster, recorder, duration_s):
