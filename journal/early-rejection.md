@@ -68,6 +68,10 @@ The cost is that admitted requests wait up to half of their deadline instead of 
 One real run each, with 20 nodes on 5 Zen 5 cores and 11,000 requests a second for 40 s, gave 71% of the capacity before and 74% after, without a refusal. Afterward, 1.1% of the 429s took over 2 s, and their median was 24 ms.
 **But 17% took over 200 ms,** spread over the whole run. Those never enter the queue. I suspect that the frontends or the generator waited for cores, and did not measure that.
 
+**This rule was reverted.** The reproduction `bad_signature_rejections` offers 150 requests a second to 800 nodes, a fifth of which send invalid signatures, so the first batches take seconds. With the rule, two of three runs on busy cores rejected 4% of that load,
+after queues of only 2 s. Rejecting a load that can be served is worse than a late 429, and the rule had not reached 200 ms. The revert is no full fix: one of three runs with the earlier rule rejected 17%, while the machine's load average was over 130.
+718f967 rejected nothing in two runs, at twice the latency. The window's rate is a poor estimate of the capacity while faults slow its first batches.
+
 ## The Python client
 
 After a 429 it tried every other gateway at once, and again after each `Retry-After`. With 13 gateways that is 13 calls a second, on 13 connections. It now tries one other, and then one per wait.

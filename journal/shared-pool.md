@@ -129,6 +129,7 @@ The kept rule is 62 ms and 200 ms, which that table does not combine. The backlo
 
 **On 8 cores the kept rules are poor.** One run at 67689abb kept 90%, 44% and 35% of the backlog's 2,304 a second beside 1, 10 and 100 interactive requests a second, at a p50 of 428 ms for the last.
 The separate batches' target is probably out of reach there, so that they hold the window at its threshold, where the overhead is highest. That was not traced.
+The threshold is therefore 512 clauses instead of 128. One run then kept 104%, 73% and 58% of 2,523 a second, at a p50 of 527 ms for the last. That is 718f967's share, and below the script's 70%. The figures of 16 cores predate this threshold.
 
 With the kept rules, `noisy-tenant` and `light-overload` passed once each on 8 cores. The other tenants' delays were 0.49 and 0.98 s, of the allowed 1.5.
 On fast simulated cores, the first seconds of `noisy-tenant` still have a p99 above 1.5 s for two of six seeds, with or without this change, so its test remains an expected failure.
