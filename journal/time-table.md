@@ -331,3 +331,52 @@ the nodes have 21 against 25 to 28. At 30,000 and 40,000 the operator's cost is 
 
 The questions, which one machine cannot answer: which rate holds a p99 of 1 s for 5 minutes on 256 cores, and what makes its slow seconds? Does the emulated pool hold for 5 minutes at 48 executions?
 Do the three sites keep a p99 of 1 s on 400 Mbit/s? Does the small pool survive its overload, and where is its ceiling? Which share do MiniLM and BERT-base reach? And do the promises hold through power cuts, a lost site and an empty disk?
+
+Every run below had 36 Zen 4 machines with 256 cores, and is a single one. All answers were verified and recomputed, and none was wrong. The three sites have [their own entry](three-sites.md), and so has [the check](independent-check.md).
+
+### The main job on 256 cores
+
+Twenty light gateways each shared a machine with 137 nodes, six machines had 210 nodes, and two had the generators. At 70fd7a0, with 26 cores stolen, 90 s of 600,000 a minute gave 98.4% at a p50 of 1.56 s, and the generators lagged.
+Commit fc62d43 ran on other machines with 19 stolen, twice the generator processes and 40,000 open connections, so the two do not show a gain.
+
+| fc62d43, 30 s each | 400,000 a minute | 600,000 |
+| --- | --- | --- |
+| Share of the limit of 1,700,000 (8.44 ms per answer on 237 usable cores) | 23.5% | **35.3%** |
+| A request, p50 and p99, ms; all were certified | 560, 1,665 | 981, 2,609 |
+| Queue, ms for half / 90% / 99% of the batches | 128 / 260 / 434 | 140 / 291 / 709 |
+| Execute | 99 / 189 / 413 | 238 / 448 / 812 |
+| Draw | 58 / 102 / 299 | 61 / 132 / 228 |
+| Check: half of the votes | 52 / 101 / 203 | 96 / 168 / 312 |
+| Check: 90% of the votes | 81 / 154 / 355 | 178 / 294 / 558 |
+| Check: the last vote needed | 134 / 257 / 583 | 359 / 621 / 988 |
+| Settle | 76 / 117 / 202 | 91 / 166 / 285 |
+| CPU ms per answer: nodes; operator | 13.1; 4.5 | 11.8; 3.3 |
+| Tasks per committee | 43.7 | 42.2 |
+| A gateway and nodes, %: computing, kernel, disk, stolen, waiting for tasks | 46, 14, 0, 8, 33 | 61, 15, 0, 8, 16 |
+| Nodes | 52, 11, 0, 5, 32 | 71, 12, 0, 7, 11 |
+| A log member and a signer, waiting for entries | 40, 15, 1, 5, 40 | 39, 15, 1, 3, 43 |
+
+**Why the last were last.** At 600,000 the node machines are 84 to 89% full, so a task waits for a core: six hops with 40 ms of arithmetic take 238, and half of a check is the wait after 90% of the votes. In the slowest tenth of the batches, 58% got their last vote from an extension.
+
+**What stands in the way.** An answer costs 15.1 CPU ms against 8.4. The operator has 3.3 of the difference, the eight extra tasks per committee about 2.3, and a task's own overhead the rest. A profile of one machine had 43% of its busy time in the kernels of the model,
+26% in the operating system, which includes the tunnel between the machines, and 15% in the interpreter. No single item above 4% remained.
+
+### Imported models
+
+The earlier layout gave the operator 32 cores, of which it used 7, while the limit counts them all. The last three rows put it on 16, and nodes on the rest. That is a gain of the layout alone, of 7% more node cores.
+
+| Model and commit | Stolen | Timed | Offered a minute | Share of the limit | p50, p99 ms | Tasks per committee | Nodes' CPU ms per answer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| MiniLM, 70fd7a0 | 17 | 40 s | 36,200; 99.94% certified | 41.9% | 3,340, 7,074 | 45.4 | 338 |
+| MiniLM, b4295e9 | 20 | 45 s each | 31,000; 34,200 | 36.9; 40.1% | 994, 2,620; 1,244, 2,782 | 42.0; 41.3 | 303; 300 |
+| MiniLM, 2169633 | 8 | 300 s | 35,400 | **41.0%** | 764, 1,779 | 39.0 | 270 |
+| BERT-base, b4295e9 | 11 | 300 s | 4,400 | **40.8%** | 861, 2,530 | 42.1 | 2,299 |
+
+In the two long runs the node machines were 29 and 23% idle. Half of the limit would need all of that time, or committees nearer to 34.
+
+### The emulated pool, and the small one
+
+At 1c25c2e, with 38 cores stolen, the emulated pool certified all 150,279 requests of 5 minutes, at a p50 of 2,147 and a p99 of 4,146 ms. That is 47.8% of its limit, with 46.9 tasks per committee. The median check took 1,251 ms: 296 for half of the votes, and 720 for 90%.
+
+With [the fix of the bulk overload](bulk-overload.md), 6618d9b repeated the pair of rates that had collapsed: 93.7% of 1,100,000 a minute and 81.6% of 1,570,000 were certified, with no refusal or timeout. The goodput of 919,000 is that of the 105 nodes, and an archive used 0.79 cores.
+The ceiling of 1,500,000 at a p99 of 1 s needs about 155 Zen 4 cores for the nodes alone, and was not run.
