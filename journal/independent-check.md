@@ -116,8 +116,9 @@ The check itself was at fault there. It gave up a final read after 20 tries, whi
 So 34 to 95 IDs in each of the four records that were examined had no definite read. In 8 records, one tenant's usage exceeded the IDs known to be bound, by 1 in seven and by 5 in one.
 Each examined record has 19 to 50 unread IDs whose submission may have bound them, which would explain that, but does not prove it. Final reads now repeat for 120 s.
 
-A second run had the repeated reads. The four recorders whose logs were read made 702,052 calls, and had **no violation, and exact usage.** Of their plain load, 92, 87, 86 and **24%** were certified.
-Most calls of the last one got no response. It shared its machine with the file job and probably stalled, but its record was not examined.
+A second run, at 91a24a3, had the repeated reads and the same faults. All eight recorders had **no violation, and exact usage;** four of them made 702,052 calls. Of their plain load, three got 86 to 92% certified, and **five only 20 to 28%.**
+One of those five was examined. From the partition on, its calls timed out in the client, after up to 46 s, with thousands of reset connections, while the other three were served by the same gateways. At 480 calls a second per process, the
+recorders probably never left their own storm of handshakes. That is not proven, and it means that the network carried under half of the offered 195,000 a minute.
 
 An earlier run was not checked. Its recorders took 5 minutes to create their tenants one at a time, and could not read past a dead gateway, which was finding 6.
 One recorder also stalled while it reconnected, and reported 55 s of unreadiness where another saw 33 s for a partition of 30 s.

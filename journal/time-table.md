@@ -380,3 +380,24 @@ At 1c25c2e, with 38 cores stolen, the emulated pool certified all 150,279 reques
 
 With [the fix of the bulk overload](bulk-overload.md), 6618d9b repeated the pair of rates that had collapsed: 93.7% of 1,100,000 a minute and 81.6% of 1,570,000 were certified, with no refusal or timeout. The goodput of 919,000 is that of the 105 nodes, and an archive used 0.79 cores.
 The ceiling of 1,500,000 at a p99 of 1 s needs about 155 Zen 4 cores for the nodes alone, and was not run.
+
+### One Zen 5 machine
+
+Commit 2169633, with 4,000 nodes under `withhold`. A probe of 12 s per rate gave a p99 of 2.0 s at 140,000 a minute, during which the dishonest nodes turned, saturation at 158,000, and 134,000 of goodput at 200,000 offered. [The manual](../docs/performance.md#steady-load) has three alternations with 718f967.
+At 130,000 the p99 is about half of that release's. At 30,000 it is no better, and the median is 1 to 34 ms worse. The table for 5 minutes at 140,000, whose 735,680 answers were all verified and recomputed:
+
+| | |
+| --- | --- |
+| The limit, at 4.02 ms per answer on 31.8 usable cores | 475,000 a minute; **29.5%** of it was reached |
+| A request, p50, p99; the worst 5 s | 521, 991; 1,390 ms |
+| Queue; execute; draw, ms for half / 90% / 99% of the batches | 69 / 120 / 195; 121 / 189 / 267; 37 / 64 / 99 |
+| Check: half of the votes; 90%; the last one needed | 70 / 117 / 181; 119 / 181 / 254; 149 / 239 / 420 |
+| Verify; settle | 0 / 3 / 21; 60 / 95 / 136 |
+| The machine, %: computing, kernel, disk, stolen, idle | 76, 8, 0, 1, 15 |
+| CPU ms per answer: nodes; operator | 7.7; 3.4 |
+| Tasks per committee, with 2 workers | 41.2 |
+
+The last batches were last because their members waited for a core: half of the slowest tenth got their last vote from a slow member, and 41% from an extension.
+
+**What stands in the way of 200,000.** The machine is busy, so each answer must cost less: at most about 8.2 ms instead of 11. An execution takes 31 µs in a node, against 20.3 in the engine alone and 16.1 for its dot products, and there are 247 of them instead of 204.
+The operator's 3.4 ms are spread over a dozen kinds of process, of which the largest has 0.7. The last changes to a node's task gained 4%, and [a queue for the cores](core-queue.md) nothing.
