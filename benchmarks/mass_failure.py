@@ -94,13 +94,20 @@ def run_crashes(offsets_s, defers_exits, cluster, faults, monitor, schedule, sto
 
 
 def describe_crash(requests, offset_s):
-    """`requests` holds each one's scheduled offset, and its latency or infinity."""
-    resumption_s = min(start + latency for start, latency in requests if start > offset_s + 0.05)
+    """`requests` holds each one's scheduled offset, and its latency or infinity.
+
+    A crash can begin seconds late, so the stall is the longest one that starts in its window.
+    """
+    stall_s, first_answer_s = 0.0, math.inf
+    for start, latency in sorted(requests, reverse=True):
+        first_answer_s = min(first_answer_s, start + latency)
+        if 0 <= start - offset_s < OUTAGE_S:
+            stall_s = max(stall_s, first_answer_s - start)
     latencies_s = sorted(
         latency for start, latency in requests if -1 <= start - offset_s < OUTAGE_S
     )
     return (
-        f"crash at {offset_s} s: resumes after {resumption_s - offset_s:.2f} s, "
+        f"crash at {offset_s} s: resumes after {stall_s:.2f} s, "
         f"p99 {latencies_s[int(0.99 * len(latencies_s))]:.2f} s, "
         f"{latencies_s.count(math.inf)} of {len(latencies_s)} not certified"
     )

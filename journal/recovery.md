@@ -225,3 +225,8 @@ The simulator does not reproduce that.
 
 At 1,550,000 a minute one archive fell behind, and its light gateways waited for seconds. An archive now states when its latest round is 0.5 s old, and a gateway leaves it after 0.6 s if another does not.
 Comparing the sources' round numbers would let a hostile one attract every gateway. Only a test covers this too.
+
+## Ten crashes in a row
+
+At 2169633 on 32 Zen 5 cores, all 144,934 answers were certified and checked, and they resumed after 2.5, 2.3, 2.7, 2.6, 2.6, 2.5, 2.8, 2.5, 2.6, 2.5 s. The benchmark first printed 0.2 s for the last nine: the crashes that it looked at began 3 to 5 s after their
+scheduled times, from which it counted. It now reports the longest stall of each window.
